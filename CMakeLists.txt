@@ -3,7 +3,8 @@ project(walshift VERSION 0.2.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
-add_compile_options(-Wall -Wextra -Werror -Wimplicit-fallthrough -Wno-missing-field-initializers)
+add_compile_options(-Wall -Wextra -Werror -Wimplicit-fallthrough -Wthread-safety
+  -Wno-missing-field-initializers)
 # Lets ccache reuse objects when the precompiled header is rebuilt with the same contents.
 add_compile_options("SHELL:-Xclang -fno-pch-timestamp")
 

@@ -11,20 +11,17 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from bench.ceiling import measure_ceiling
-from bench.cluster import start_walshift
 from bench.comparison import SPARE_CONNECTION_COUNT, add_comparison_options, start_peer
 from bench.criteria import CEILING, POSTGRES, WALSHIFT, Results, report_criteria
-from bench.experiment import Experiment
 from bench.hardware import describe_machine, describe_round_trip
 from bench.load import Load, add_load_options, create_load
-from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.report import Figures, Samples, format_figures, format_samples, print_summary
-from bench.server import AttachedCluster, BaseCluster, Server
-from bench.system import run_command
 from bench.targets import TARGETS, Sessions, Target
-from bench.workload import extend_parcels
-
-LOAD_SESSION_COUNT = 8
+from harness.cluster import start_walshift
+from harness.experiment import ParallelLoadExperiment
+from harness.program import add_count_option, create_parser, print_progress, run_program
+from harness.report import Figures, Samples, format_figures, format_samples, print_summary
+from harness.server import AttachedCluster, BaseCluster, Server
+from harness.system import run_command
 
 
 def parse_options() -> argparse.Namespace:
@@ -33,7 +30,7 @@ def parse_options() -> argparse.Namespace:
     parser.set_defaults(repeats=1)
     parser.add_argument("--targets", nargs="+", type=str.upper, metavar="TARGET",
                         choices=sorted({target.name for target in TARGETS}),
-                        help="some of T1 to T9, or COST; see docs/performance.md")
+                        help="some of T1 to T9, T15 and COST; see docs/performance.md")
     add_load_options(parser, seconds=15, warmup_seconds=4)
     add_count_option(parser, "--pooled-sessions", 64, "PostgreSQL's second session count")
     add_count_option(parser, "--equal-rate", Load.equal_rate, "transactions/s of T6 and T7")
@@ -70,14 +67,6 @@ def open_cluster(server_name: str, target: Target, load: Load,
             yield peer
 
 
-class ParallelLoadExperiment(Experiment):
-    """Loads in a fraction of the time of the schema's single statement."""
-
-    def load_tables(self) -> None:
-        Experiment(self.cluster, 1).load_tables()
-        extend_parcels(self.cluster.get_primary(), self.parcel_count, LOAD_SESSION_COUNT)
-
-
 class Benchmark:
     def __init__(self, options: argparse.Namespace) -> None:
         self.results: Results = {}
@@ -96,7 +85,8 @@ class Benchmark:
         if target.postgres_sessions and self._has_postgres(target.postgres_wal_level):
             counts = {Sessions.POOLED: options.pooled_sessions, Sessions.ALL: options.sessions}
             results = [self._measure_server(POSTGRES, target, count, repetition)
-                       for count in sorted({counts[each] for each in target.postgres_sessions})]
+                       for count in sorted({counts[session_count]
+                                            for session_count in target.postgres_sessions})]
             # The first figure decides which session count is the better.
             results.sort(key=lambda figures: list(figures.values()))
             self._add_figures(POSTGRES, target, results[-1 if target.is_higher_better else 0])
@@ -124,10 +114,11 @@ class Benchmark:
             self.round_trip = self.round_trip or describe_round_trip(primary)
             print_progress("  loaded")
             figures = target.measure(experiment, load)
-            cpu_usage = experiment.runs[-1].cpu_usage
-            self.steal_percents.append(cpu_usage["CPU steal, %"])
-            print_progress(f"  {format_figures(figures | cpu_usage)}")
-            print_progress(f"  checked {experiment.check_results_in_bulk()}")
+            if figures:  # A build without the measured feature has none.
+                cpu_usage = experiment.runs[-1].cpu_usage
+                self.steal_percents.append(cpu_usage["CPU steal, %"])
+                print_progress(f"  {format_figures(figures | cpu_usage)}")
+                print_progress(f"  checked {experiment.check_results()}")
             if options.walshift_dsn:
                 experiment.drop_schema()
         return figures

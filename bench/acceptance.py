@@ -5,12 +5,12 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from bench.checker import Violation
-from bench.cluster import Cluster, Node, start_walshift
-from bench.consumer import PLUGINS, Consumer
-from bench.experiment import Experiment, insert_marker, wait_for_write
-from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.workload import UNLIMITED_SECONDS, PgbenchRun, compute_latency_ms, exclude_warmup
+from harness.checker import Violation
+from harness.cluster import Cluster, Node, start_walshift
+from harness.consumer import PLUGINS, Consumer
+from harness.experiment import Experiment, insert_marker, wait_for_write
+from harness.program import add_count_option, create_parser, print_progress, run_program
+from harness.workload import UNLIMITED_SECONDS, PgbenchRun, compute_latency_ms, exclude_warmup
 
 MAX_ATTACH_DELAY_SECONDS = 0.2
 MAX_STREAMING_SECONDS = 0.5
@@ -98,7 +98,8 @@ class AcceptanceRun:
         self._cluster.wait_for_recovery()
         self._cluster.wait_for_replay()
         nodes = self._cluster.get_running_nodes()
-        expected = {(each.stream.slot_name, each.stream.plugin, None) for each in consumers}
+        expected = {(consumer.stream.slot_name, consumer.stream.plugin, None)
+                    for consumer in consumers}
         for node in nodes:
             slots = node.execute(
                 "SELECT slot_name, plugin, invalidation_reason FROM pg_replication_slots")
@@ -110,7 +111,8 @@ class AcceptanceRun:
             consumer.start(random.choice([node for node in nodes if node is not consumer.server]))
         traffic.wait_for_exit()
         self._experiment.detach_consumers(*consumers)
-        print_progress(f"Consumers resumed on {', '.join(each.server.name for each in consumers)}")
+        names = ", ".join(consumer.server.name for consumer in consumers)
+        print_progress(f"Consumers resumed on {names}")
         self._cluster.start()
         self._cluster.wait_for_wal_level("replica")
 

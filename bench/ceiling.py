@@ -7,11 +7,11 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from bench.load import Load
-from bench.program import print_progress
-from bench.report import Figures, format_figures
-from bench.server import Server
-from bench.system import create_directory
-from bench.workload import PgbenchRun, compute_latency_ms, compute_throughput
+from harness.program import print_progress
+from harness.report import Figures, format_figures
+from harness.server import Server
+from harness.system import create_directory
+from harness.workload import PgbenchRun, compute_latency_ms, compute_throughput
 
 PEAK_SECONDS = 3
 

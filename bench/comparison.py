@@ -6,11 +6,11 @@ from collections.abc import Mapping
 from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
 
-from bench.cluster import start_walshift
-from bench.postgres import DEBIAN_BINARY_DIRECTORY, PostgresCluster, start_postgres
-from bench.program import add_count_option, print_progress
-from bench.server import BaseCluster
-from bench.system import read_cpu_ticks
+from harness.cluster import start_walshift
+from harness.postgres import DEBIAN_BINARY_DIRECTORY, PostgresCluster, start_postgres
+from harness.program import add_count_option, print_progress
+from harness.server import BaseCluster
+from harness.system import read_cpu_ticks
 
 # For standbys, base backups and the benchmark's own sessions.
 SPARE_CONNECTION_COUNT = 20

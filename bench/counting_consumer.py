@@ -7,9 +7,9 @@ import time
 from collections.abc import Iterator
 from contextlib import closing
 
-from bench.consumer import DRAIN_TIMEOUT, drop_slot
-from bench.server import Server
-from bench.system import CommandError
+from harness.consumer import DRAIN_TIMEOUT, drop_slot
+from harness.server import Server
+from harness.system import CommandError
 
 POSTGRES_EPOCH = 946_684_800
 READ_SIZE = 1 << 20
@@ -47,7 +47,8 @@ class CountingConsumer:
         delays_ms = []
         for commit_times in self._read_commit_times():
             now_ms = (time.time() - POSTGRES_EPOCH) * 1000
-            delays_ms += [now_ms - int.from_bytes(each, "big") / 1000 for each in commit_times]
+            delays_ms += [now_ms - int.from_bytes(commit_time, "big") / 1000
+                          for commit_time in commit_times]
         return delays_ms
 
     def _read_commit_times(self) -> Iterator[list[bytes]]:

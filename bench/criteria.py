@@ -5,8 +5,8 @@ import statistics
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from bench.program import MissedTarget
-from bench.report import format_figures, format_number
+from harness.program import MissedTarget
+from harness.report import format_figures, format_number
 
 WALSHIFT, POSTGRES, CEILING = "Walshift", "PostgreSQL", "ceiling"
 COMPARISONS = {"<=": operator.le, ">=": operator.ge}
@@ -22,7 +22,7 @@ Results = dict[tuple[str, str, str], list[float]]
 class Criterion(NamedTuple):
     """Limits one of Walshift's figures, or its ratio to `reference`."""
 
-    measurement: str  # A prefix of the names of the measurements.
+    measurement: str  # The first words of the names of the measurements.
     label: str
     comparison: str
     limit: float
@@ -52,6 +52,11 @@ CRITERIA = [
     Criterion("T8", "SIGSTOP, ms", "<=", 2000),
     Criterion("T9", "share of throughput", ">=", 0.8),
     Criterion("T9", "KiB/idle session", "<=", 128),
+    Criterion("T15", "share of rate", ">=", MIN_RATE_SHARE),
+    Criterion("T15", "maximum, ms", "<=", 200),
+    Criterion("T15", "reserved mix, commits/s", ">=", 0.9, "uniform mix, commits/s"),
+    Criterion("T15", "reserved row, commits/s", ">=", 20, "locked row, commits/s"),
+    Criterion("Outbox", "share of job rate", ">=", MIN_RATE_SHARE),
 ]
 
 
@@ -75,10 +80,12 @@ def evaluate_criterion(criterion: Criterion, measurement: str, results: Results)
 def evaluate_criteria(results: Results) -> Iterator[str]:
     """Yields the lines of the verdicts on the measurements in `results`."""
     for measurement in dict.fromkeys(measurement for _, measurement, _ in results):
-        if criteria := [each for each in CRITERIA if measurement.startswith(each.measurement)
-                        and (WALSHIFT, measurement, each.label) in results]:
+        if criteria := [criterion for criterion in CRITERIA
+                        if measurement.startswith(f"{criterion.measurement} ")
+                        and (WALSHIFT, measurement, criterion.label) in results]:
             yield measurement
-            yield from (" " + evaluate_criterion(each, measurement, results) for each in criteria)
+            yield from (" " + evaluate_criterion(criterion, measurement, results)
+                        for criterion in criteria)
     if ratios := {label: statistics.median(values)
                   / statistics.median(results[server_name, "COST lean", label])
                   for (server_name, measurement, label), values in results.items()

@@ -2,17 +2,16 @@
 
 import argparse
 
-from bench.checker.history import convert_requests
-from bench.clock import read_clock
-from bench.cluster import Cluster, start_walshift
 from bench.drill.faults import Schedule, inject_faults
 from bench.drill.load import PoolOptions, convert_attempts, start_load
 from bench.drill.summary import format_observations, observe_events
-from bench.experiment import Experiment
-from bench.gateway import start_gateway
-from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.system import create_directory
-from bench.workload import compute_latency_ms
+from harness.clock import read_clock
+from harness.cluster import Cluster, start_walshift
+from harness.experiment import Experiment
+from harness.gateway import start_gateway
+from harness.program import add_count_option, create_parser, print_progress, run_program
+from harness.system import create_directory
+from harness.workload import compute_latency_ms
 
 ROW_FORMAT = "{:<20} {:<9} {:>8} {:>22} {:>8} {:>8}"
 DRILL_INTERVAL_SECONDS = 2
@@ -72,7 +71,7 @@ class Demonstration:
             events = list(inject_faults(cluster, Schedule(
                 read_clock() + 1, ["control", "switchover", "kill"], DRILL_INTERVAL_SECONDS)))
             attempts = load.finish_attempts()
-        experiment.other_requests += convert_requests(convert_attempts(attempts))
+        experiment.other_requests.append(convert_attempts(attempts))
         print_progress("What the application saw, with its queueing and retries:")
         print(format_observations(list(observe_events(attempts, events))))
         cluster.wait_for_recovery()

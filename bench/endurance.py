@@ -15,20 +15,20 @@ from dataclasses import replace
 from pathlib import Path
 
 from bench.ceiling import measure_ceiling
-from bench.checker.history import Interval
-from bench.clock import read_clock
-from bench.cluster import start_walshift
-from bench.consumer import Consumer
 from bench.criteria import CEILING, WALSHIFT, report_criteria
-from bench.experiment import Experiment
 from bench.hardware import describe_machine, describe_round_trip
 from bench.load import Load, add_load_options, create_load
-from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.report import Figures, format_figures
 from bench.resources import record_resources, summarize_resources
-from bench.server import AttachedCluster, BaseCluster
 from bench.targets import measure_latency, summarize_latency
-from bench.workload import MIX_WEIGHTS
+from harness.checker.history import Interval
+from harness.clock import read_clock
+from harness.cluster import start_walshift
+from harness.consumer import Consumer
+from harness.experiment import Experiment
+from harness.program import add_count_option, create_parser, print_progress, run_program
+from harness.report import Figures, format_figures
+from harness.server import AttachedCluster, BaseCluster
+from harness.workload import MIX_WEIGHTS
 
 MAX_CEILING_SECONDS = 30
 
@@ -109,7 +109,7 @@ def main() -> None:
         print_progress(f"{WALSHIFT}: {format_figures(figures[WALSHIFT])}")
         for number, resources in enumerate(summarize_resources(resource_path), 1):
             print_progress(f"node{number}: {format_figures(resources)}")
-        print_progress(f"checked {experiment.check_results_in_bulk()}")
+        print_progress(f"checked {experiment.check_results()}")
     report_criteria({(server_name, f"T1 {name}", label): [value] for server_name in figures
                      for label, value in figures[server_name].items()})
 

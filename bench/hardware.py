@@ -6,7 +6,7 @@ import tempfile
 import timeit
 from collections.abc import Callable
 
-from bench.server import Server
+from harness.server import Server
 
 SAMPLE_COUNT = 200
 PAGE_SIZE = 4096

@@ -2,8 +2,10 @@
 
 import argparse
 import contextlib
+import hashlib
 import io
 import itertools
+import random
 import re
 import time
 import zlib
@@ -13,11 +15,11 @@ from typing import NamedTuple
 
 import psycopg2  # type: ignore[import]
 
-from bench.checker import Violation
-from bench.consumer import PLUGIN_OPTIONS
-from bench.server import BaseCluster, Connection, format_lsn
-from bench.system import run_command, wait_until
-from bench.workload import PGBENCH_THREAD_COUNT
+from harness.checker import Violation
+from harness.consumer import PLUGIN_OPTIONS
+from harness.server import BaseCluster, Connection, format_lsn
+from harness.system import run_command, wait_until
+from harness.workload import PGBENCH_THREAD_COUNT
 
 PIPELINE_LENGTH = 20
 SMALL_ROW_COUNT = 10
@@ -91,6 +93,15 @@ class Subject:
 
     def fetch_rows(self, query: str, *parameters: object) -> object:
         return self.connection.execute(query, parameters or None).fetchall()
+
+    def wait_until_idle(self) -> None:
+        def is_idle() -> bool:
+            cpu_seconds = self.cluster.measure_cpu_seconds()
+            time.sleep(0.2)
+            return self.cluster.measure_cpu_seconds() - cpu_seconds < 0.05
+
+        self.cluster.wait_for_replay()
+        wait_until(is_idle, "the background work of earlier writes to end")
 
     def measure_call(self, label: str, operation_count: int, function: Callable[[], object],
                      is_write: bool = False) -> Result:
@@ -193,6 +204,30 @@ def measure_copy(subject: Subject) -> Iterator[Result]:
             yield result._replace(answer=subject.fetch_rows(EVENTS_CHECK))
 
 
+def measure_unordered_copy(subject: Subject) -> Iterator[Result]:
+    def copy_in() -> None:
+        with cursor.copy("COPY events FROM STDIN") as copy:
+            copy.write(data)
+
+    cursor = subject.connection.cursor()
+    row_count = subject.options.rows
+    lines = [f"{key}\t{key % 400}\t{key % 9000 / 100:.2f}\t"
+             f"{hashlib.md5(b'%d' % key).hexdigest() * 3}\t2023-11-14 22:13:{key % 60:02}+00\n"
+             for key in range(row_count)]
+    shuffled_lines = random.Random(1).sample(lines, row_count)
+    for name, case_lines, schema in (
+            ("random keys", shuffled_lines, CREATE_EVENTS),
+            ("secondary index", lines, CREATE_EVENTS + "; CREATE INDEX ON events (price)"),
+            ("no primary key", lines, CREATE_EVENTS.replace(" PRIMARY KEY", ""))):
+        data = "".join(case_lines).encode()
+        cursor.execute(schema)
+        subject.wait_until_idle()
+        result = subject.measure_call(f"COPY in {row_count} rows, {name}, per row", row_count,
+                                      copy_in, is_write=True)
+        subject.wait_until_idle()
+        yield result._replace(answer=subject.fetch_rows(EVENTS_CHECK))
+
+
 def measure_plugin(subject: Subject, plugin: str, suffix: str, row_count: int) -> Iterator[Result]:
     """Decodes the `row_count` inserted rows of the slot named `plugin`, then drops the slot."""
     def check_output(data: bytes) -> None:
@@ -222,11 +257,6 @@ def measure_plugin(subject: Subject, plugin: str, suffix: str, row_count: int) -
 
 
 def measure_decoding(subject: Subject) -> Iterator[Result]:
-    def is_idle() -> bool:
-        cpu_seconds = subject.cluster.measure_cpu_seconds()
-        time.sleep(0.2)
-        return subject.cluster.measure_cpu_seconds() - cpu_seconds < 0.05
-
     session_count = 50
     script_count = subject.options.statements // session_count
     for transaction_size in 1, subject.options.rows:
@@ -241,8 +271,7 @@ def measure_decoding(subject: Subject) -> Iterator[Result]:
         else:
             row_count = transaction_size
             subject.connection.execute(INSERT_EVENTS.format(row_count=row_count))
-        subject.cluster.wait_for_replay()
-        wait_until(is_idle, "the background work of the inserts to end")
+        subject.wait_until_idle()
         for plugin in subject.options.plugins:
             yield from measure_plugin(subject, plugin,
                                       f"{transaction_size}-row commits, per row", row_count)
@@ -250,4 +279,5 @@ def measure_decoding(subject: Subject) -> Iterator[Result]:
 
 GROUPS: dict[str, Callable[[Subject], Iterator[Result]]] = {
     "reads": measure_point_reads, "updates": measure_updates, "scans": measure_scans,
-    "queries": measure_queries, "copy": measure_copy, "decoding": measure_decoding}
+    "queries": measure_queries, "copy": measure_copy, "unordered-copy": measure_unordered_copy,
+    "decoding": measure_decoding}

@@ -7,13 +7,13 @@ import subprocess
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
-from bench.checker import Violation
 from bench.comparison import add_comparison_options, start_clusters
 from bench.interface_cases import GROUPS, POINT_READ, Result, Subject, run_pgbench
-from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.report import Samples, print_summary
-from bench.system import create_directory, read_process_fields
-from bench.workload import load_schema
+from harness.checker import Violation
+from harness.program import add_count_option, create_parser, print_progress, run_program
+from harness.report import Samples, print_summary
+from harness.system import create_directory, read_process_fields
+from harness.workload import load_schema
 
 GROUP_NAMES = ["sessions", *GROUPS, "ceiling"]
 PLUGINS = ["pgoutput", "test_decoding", "wal2json"]

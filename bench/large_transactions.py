@@ -21,14 +21,14 @@ from pathlib import Path
 
 import psycopg
 
-from bench.checker import Violation
-from bench.clock import read_clock
-from bench.cluster import start_walshift
-from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.server import Connection, Server, parse_lsn
-from bench.system import create_directory, wait_until
-from bench.workload import (MIX_WEIGHTS, UNLIMITED_SECONDS, PgbenchRun, compute_latency_ms,
-                            exclude_warmup, load_schema)
+from harness.checker import Violation
+from harness.clock import read_clock
+from harness.cluster import start_walshift
+from harness.program import add_count_option, create_parser, print_progress, run_program
+from harness.server import Connection, Server, parse_lsn
+from harness.system import create_directory, wait_until
+from harness.workload import (MIX_WEIGHTS, UNLIMITED_SECONDS, PgbenchRun, compute_latency_ms,
+                              exclude_warmup, load_schema)
 
 SLOT_NAME = "large"
 SESSION_COUNT = 100
@@ -200,7 +200,7 @@ def run_case(servers: list[Server], primary: Server, case: str,
         if options.event == "slot-during-commit":
             create_slot(new_totals)
         elif options.event == "failover":
-            next(each for each in servers if each != primary).execute("SELECT pg_promote()")
+            next(server for server in servers if server != primary).execute("SELECT pg_promote()")
 
     with contextlib.closing(primary.connect(autocommit=False)) as connection:
         with report_duration(f"{case} of {row_count} rows"):

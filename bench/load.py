@@ -5,9 +5,10 @@ import os
 from dataclasses import dataclass
 from pathlib import Path
 
-from bench.cluster import REPOSITORY
-from bench.program import add_count_option
-from bench.workload import PGBENCH_THREAD_COUNT, ClientOptions, Entries, PgbenchRun, exclude_warmup
+from harness.cluster import REPOSITORY
+from harness.program import add_count_option
+from harness.workload import (PGBENCH_THREAD_COUNT, ClientOptions, Entries, PgbenchRun,
+                              exclude_warmup)
 
 CORES_PER_CLIENT_THREAD = 4
 

@@ -18,10 +18,10 @@ from pathlib import Path
 import psycopg
 
 from bench import stalled_consumers
-from bench.checker import Violation
-from bench.cluster import Cluster, start_walshift
-from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.server import Connection, Server
+from harness.checker import Violation
+from harness.cluster import Cluster, start_walshift
+from harness.program import add_count_option, create_parser, print_progress, run_program
+from harness.server import Connection, Server
 
 MIB = 1 << 20
 SESSION_ALLOWANCE = 128 << 10
@@ -62,8 +62,9 @@ def create_scans_table(cluster: Cluster) -> None:
 
 
 def format_insert(row_count: int) -> str:
+    """The differing E strings prevent a row template, so the statement has a large plan."""
     return "INSERT INTO scans VALUES " + ",".join(
-        f"({index}, 7, 'sorted', 'belt {index}', 250)" for index in range(row_count))
+        f"({index}, 7, 'sorted', E'belt {index}', 250)" for index in range(row_count))
 
 
 def prepare_wide_queries(cluster: Cluster, session_count: int, are_shared: bool) -> None:

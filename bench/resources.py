@@ -12,10 +12,10 @@ from pathlib import Path
 
 import numpy as np
 
-from bench.checker.arrays import Array
-from bench.clock import read_clock
-from bench.cluster import make_token_headers
-from bench.report import Figures
+from harness.checker.arrays import Array
+from harness.clock import read_clock
+from harness.cluster import make_token_headers
+from harness.report import Figures
 
 SAMPLE_INTERVAL_SECONDS = 1
 MEBIBYTE = 1 << 20

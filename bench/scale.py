@@ -14,16 +14,16 @@ from pathlib import Path
 
 import psycopg
 
-from bench.checker import Violation
-from bench.checker.streams import read_transactions
-from bench.experiment import Experiment, wait_for_write
-from bench.program import add_count_option, print_progress, run_program
-from bench.report import Figures
-from bench.server import AttachedCluster, Server
-from bench.system import is_process_running, run_command, send_signal, wait_until
 from bench.targets import PEAK_CONSUMER_COUNT, measure_catch_up, switch_modes
-from bench.workload import (MIX_WEIGHTS, ORDER, SCAN, UNIFORM_SCAN, UNLIMITED_SECONDS,
-                            compute_latency_ms, compute_throughput, count_scripts, extend_parcels)
+from harness.checker import Violation
+from harness.checker.deliveries import read_transactions
+from harness.experiment import Experiment, wait_for_write
+from harness.program import add_count_option, print_progress, run_program
+from harness.report import Figures
+from harness.server import AttachedCluster, Server
+from harness.system import is_process_running, run_command, send_signal, wait_until
+from harness.workload import (MIX_WEIGHTS, ORDER, SCAN, UNIFORM_SCAN, UNLIMITED_SECONDS,
+                              compute_latency_ms, compute_throughput, count_scripts, extend_parcels)
 
 UNIFORM_WEIGHTS = {UNIFORM_SCAN if name == SCAN else name: weight
                    for name, weight in MIX_WEIGHTS.items()}
@@ -137,8 +137,8 @@ def measure_peak(weights: Mapping[str, int], experiment: Experiment,
     entries = traffic.wait_for_exit()
     expected = count_scripts(entries, ORDER, SCAN, UNIFORM_SCAN)
     change_count = sum(change[0] in ("orders", "parcels")
-                       for each in read_transactions(consumers[0].stream)
-                       for change in each.changes)
+                       for transaction in read_transactions(consumers[0].stream)
+                       for change in transaction.changes)
     if change_count != expected:
         raise Violation(f"the stream has {change_count} orders and scans, expected {expected}")
     entries = entries.compress(entries["start_time"] >= traffic.start_time + options.warmup)

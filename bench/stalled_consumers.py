@@ -8,7 +8,7 @@ from collections.abc import Iterator
 import psycopg2  # type: ignore[import]
 import psycopg2.extras  # type: ignore[import]
 
-from bench.server import Server
+from harness.server import Server
 
 END_MARKER = "last document"
 TIMEOUT_SECONDS = 120

@@ -9,13 +9,13 @@ from collections import defaultdict
 
 from psycopg.conninfo import conninfo_to_dict
 
-from bench.checker import Violation
 from bench.comparison import add_comparison_options, start_clusters
-from bench.program import add_count_option, create_parser, print_progress, run_program
-from bench.report import Samples, print_summary
-from bench.server import Server
-from bench.system import run_command
-from bench.workload import PGBENCH_THREAD_COUNT
+from harness.checker import Violation
+from harness.program import add_count_option, create_parser, print_progress, run_program
+from harness.report import Samples, print_summary
+from harness.server import Server
+from harness.system import run_command
+from harness.workload import PGBENCH_THREAD_COUNT
 
 PGBENCH_SCRIPTS = ["tpcb-like", "simple-update", "select-only"]
 SYSBENCH_SCRIPT = "oltp_read_write"

@@ -9,22 +9,22 @@ from contextlib import ExitStack, closing
 from functools import partial
 from typing import NamedTuple
 
-from bench.checker import Violation
-from bench.checker.history import Interval
-from bench.checker.streams import read_transactions
-from bench.clock import read_clock
-from bench.cluster import Cluster
-from bench.consumer import Consumer
 from bench.counting_consumer import CountingConsumer
-from bench.experiment import Experiment, wait_for_write
 from bench.load import Load
-from bench.report import Figures
-from bench.server import BaseCluster
-from bench.system import wait_until
 from bench.timeline import find_scheduled_within, write_timeline
-from bench.workload import (MIX_WEIGHTS, SCAN_WEIGHTS, UNLIMITED_SECONDS, PgbenchRun,
-                            compute_latency_ms, compute_percentile, compute_throughput,
-                            exclude_warmup)
+from harness.checker import Violation
+from harness.checker.deliveries import read_transactions
+from harness.checker.history import Interval
+from harness.clock import read_clock
+from harness.cluster import Cluster
+from harness.consumer import Consumer
+from harness.experiment import Experiment, wait_for_write
+from harness.report import Figures
+from harness.server import BaseCluster
+from harness.system import wait_until
+from harness.workload import (MIX_WEIGHTS, ONE_ROW_WEIGHTS, SCAN_WEIGHTS, UNIFORM_SKU_WEIGHTS,
+                              UNLIMITED_SECONDS, PgbenchRun, compute_latency_ms, compute_percentile,
+                              compute_throughput, exclude_warmup, set_reservable)
 
 SWITCH_INTERVAL_SECONDS = 1
 SWITCH_WINDOW_EXTENSION_SECONDS = 0.1
@@ -161,7 +161,8 @@ def measure_fan_out(is_counting: bool, experiment: Experiment, load: Load) -> Fi
         finally:
             experiment.drain_consumers(*consumers)
     cpu_seconds = cluster.measure_cpu_seconds() - initial_cpu_seconds
-    row_counts = [len(each.changes) for each in read_transactions(consumers[0].stream)]
+    row_counts = [len(transaction.changes)
+                  for transaction in read_transactions(consumers[0].stream)]
     # A counting client can stop inside the marker's transaction.
     if any(len(row_counts) - count.result() not in (0, 1) for count in counts):
         raise Violation(f"a counting client did not receive {len(row_counts)} transactions")
@@ -205,7 +206,7 @@ def measure_write_gaps(experiment: Experiment, load: Load) -> Figures:
         primary, standbys = cluster.get_primary(), cluster.get_standbys()
         traffic = experiment.start_traffic(load.session_count, UNLIMITED_SECONDS)
         time.sleep(load.seconds / 3)
-        fault_time = time.monotonic()
+        fault_time = read_clock()
         if fault == "switchover":
             cluster.switch_primary(standbys[0])
         elif fault == "SIGKILL":
@@ -213,31 +214,70 @@ def measure_write_gaps(experiment: Experiment, load: Load) -> Figures:
         else:
             primary.pause()
         wait_for_write(standbys)
-        figures[f"{fault}, ms"] = (time.monotonic() - fault_time) * 1000
+        write_time = read_clock()
+        gap_seconds = write_time - fault_time
+        if fault == "switchover":
+            time.sleep(load.seconds / 3)  # The log must have the transactions that were held.
         primary.kill()
-        traffic.wait_for_exit(allow_disconnect=True, allow_errors=fault == "switchover")
+        entries = traffic.wait_for_exit(allow_disconnect=True, allow_errors=fault == "switchover")
+        if fault == "switchover":  # Commits continue while the successor warms its caches.
+            entries = entries[entries["end_time"] > fault_time]
+            gap_seconds = float((entries["end_time"] - entries["scheduled_time"]).max(initial=0))
+            resumed_indexes = entries["client_index"][entries["end_time"] > write_time]
+            if len(set(resumed_indexes)) < load.session_count:
+                gap_seconds = max(gap_seconds, write_time - fault_time)
+        figures[f"{fault}, ms"] = gap_seconds * 1000
         cluster.start()
     return figures
 
 
-def measure_many_sessions(experiment: Experiment, load: Load) -> Figures:
+def measure_rate(experiment: Experiment, load: Load, weights: Mapping[str, int] = MIX_WEIGHTS,
+                 session_count: int | None = None) -> float:
+    return compute_throughput(load.wait_for_entries(experiment.start_traffic(
+        session_count or load.session_count, load.seconds, weights=weights)))
+
+
+def measure_idle_session_kib(cluster: BaseCluster, session_count: int) -> float:
     # The nodes must not release the schema load's memory during the measurement.
-    experiment.cluster.stop()
-    experiment.cluster.start()
-    cluster = experiment.cluster
+    cluster.stop()
+    cluster.start()
     primary = cluster.get_primary()
     initial_kib = cluster.measure_memory_kib()
     with ExitStack() as stack:
-        for _ in range(load.max_session_count):
+        for _ in range(session_count):
             # psycopg's execute() waits with select(), which fails above 1,024 descriptors.
             stack.enter_context(closing(primary.connect())).pgconn.exec_(b"SELECT 1")
-        session_kib = (cluster.measure_memory_kib() - initial_kib) / load.max_session_count
-    base_rate, rate = (
-        compute_throughput(load.wait_for_entries(
-            experiment.start_traffic(session_count, load.seconds)))
-        for session_count in (load.session_count, load.max_session_count))
-    return {"KiB/idle session": session_kib, f"commits/s at {load.session_count}": base_rate,
-            f"commits/s at {load.max_session_count}": rate, "share of throughput": rate / base_rate}
+        added_kib = cluster.measure_memory_kib() - initial_kib
+    return added_kib / session_count
+
+
+def measure_many_sessions(is_reserved: bool, experiment: Experiment, load: Load) -> Figures:
+    cluster, max_count = experiment.cluster, load.max_session_count
+    figures = {}
+    if is_reserved and not set_reservable(cluster.get_primary(), True):
+        return {}
+    if not is_reserved and cluster.get_pids():
+        figures["KiB/idle session"] = measure_idle_session_kib(cluster, max_count)
+    base_rate = measure_rate(experiment, load)
+    rate = measure_rate(experiment, load, session_count=max_count)
+    return figures | {f"commits/s at {load.session_count}": base_rate,
+                      f"commits/s at {max_count}": rate, "share of throughput": rate / base_rate}
+
+
+def measure_reserved_latency(experiment: Experiment, load: Load) -> Figures:
+    is_supported = set_reservable(experiment.cluster.get_primary(), True)
+    return measure_latency(experiment, load) if is_supported else {}
+
+
+def measure_hot_row_peaks(experiment: Experiment, load: Load) -> Figures:
+    """A row's figures are those of orders that all have the same item."""
+    figures = {"mix, commits/s": measure_rate(experiment, load),
+               "locked row, commits/s": measure_rate(experiment, load, ONE_ROW_WEIGHTS),
+               "uniform mix, commits/s": measure_rate(experiment, load, UNIFORM_SKU_WEIGHTS)}
+    if set_reservable(experiment.cluster.get_primary(), True):
+        figures |= {"reserved mix, commits/s": measure_rate(experiment, load),
+                    "reserved row, commits/s": measure_rate(experiment, load, ONE_ROW_WEIGHTS)}
+    return figures
 
 
 class Sessions(enum.Flag):
@@ -275,7 +315,10 @@ TARGETS = [
     Target("T7", "lean WAL", partial(measure_wal_bytes, False), Sessions.POOLED, "replica"),
     Target("T7", "rich WAL", partial(measure_wal_bytes, True), Sessions.POOLED),
     Target("T8", "write gap", measure_write_gaps, needs_processes=True),
-    Target("T9", "sessions", measure_many_sessions, needs_processes=True),
+    Target("T9", "sessions", partial(measure_many_sessions, False)),
+    Target("T9", "sessions, reserved", partial(measure_many_sessions, True)),
+    Target("T15", "reserved mix", measure_reserved_latency),
+    Target("T15", "peak", measure_hot_row_peaks, Sessions.BOTH, "replica", is_higher_better=True),
     Target("COST", "lean", partial(measure_mode_cost, False), needs_processes=True),
     Target("COST", "rich", partial(measure_mode_cost, True), needs_processes=True),
 ]

@@ -7,9 +7,9 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from bench.checker.history import Interval
-from bench.system import run_command
-from bench.workload import Entries, compute_percentile
+from harness.checker.history import Interval
+from harness.system import run_command
+from harness.workload import Entries, compute_percentile
 
 MIN_BIN_SECONDS = 0.05
 MAX_BIN_COUNT = 1800

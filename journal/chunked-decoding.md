@@ -52,3 +52,12 @@ all of them (f523734), and that seed passes on the same code.
 On f523734, seeds 0 to 1,000,001 and the exhaustive search passed. A slot started inside a chunked
 transaction 5.7 million times, a node restarted from a checkpoint inside one 1.0 million times, a
 failover aborted one 969,000 times, and an incomplete barrier was lifted 233,000 times.
+
+## Details of the implementation
+
+A transaction that entered the WAL as chunks is sent at its commit record, by reading the chunks again in
+constant memory. Streams send keepalives meanwhile. Those repeat the consumer's confirmed LSN, because drivers
+confirm a keepalive's LSN by themselves.
+
+`pgoutput` reads a transaction twice if a row filter or DDL is involved, so that a filter's error precedes
+the Begin.

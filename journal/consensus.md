@@ -81,3 +81,33 @@ logs, no lease after a restart, no lease at all, voting with an empty disk, and 
   230 MB record on a loaded machine then caused a leadership transfer. The flusher now syncs every 4 MiB
   and the rule measures one such step. Copies of large records also moved out of the WAL mutex and off
   the replication thread.
+
+## Details of the implementation
+
+| Event | When |
+|---|---|
+| Heartbeat | Every 100 ms |
+| A standby refuses votes | For 300 ms after a heartbeat, and after its own start |
+| The primary answers reads | For 270 ms after sending a heartbeat that a commit quorum confirmed; reads wait for the renewal of this lease |
+| Election after the primary's connections close | When the 300 ms have passed |
+| Election after silence | 1.2 s |
+| A primary without a commit quorum steps down | After 2.4 s |
+| Members wait for the successor that a transfer has named | 0.8 s |
+| After syncing a term or vote, a node starts no election | Three times the sync, at most 1.2 s |
+
+Each pair of nodes has a control connection for heartbeats, votes, acknowledgments and slot requests. A
+standby opens a second connection to its upstream for the WAL. Both ends of every connection
+[prove](../docs/security.md#traffic-between-hosts) that they know the peer secret, by HMAC-SHA-256 over two
+nonces.
+
+A copy of a node has its secrets, so a member accepts a process only if it also answers at the address in the
+membership. A node that does not answer at its own address contacts nobody. Invalid input closes the
+connection.
+
+Only the current primary's term history makes a node truncate its WAL.
+
+In a transfer, the target first catches up. The primary then closes its log, waits until the target has all of
+it, and resigns, so that the election need not wait for the lease. An empty node learns the term from enough
+peers to intersect every election quorum.
+
+A cascading standby acknowledges directly to the primary.

@@ -44,3 +44,9 @@ Peak resident size of one node for one statement, before any limit:
 So the message limit of 256 MiB protected nothing. A fixed limit on the text would either refuse large
 literals or admit long lists. The parser now reserves 512 bytes per token and 8 per byte from the work
 memory. The first 16 MiB are free, so that a large transaction cannot make ordinary statements fail.
+
+## Details of the implementation
+
+The only permitted difference is a refusal with 0A000 or 42883, for at most 5% of what PostgreSQL accepts;
+0.1.0 refused 2.4%. About 600 further joins, subqueries and writes may not differ at all. CI runs three seeds
+against PostgreSQL 15.

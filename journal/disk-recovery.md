@@ -47,3 +47,16 @@ of themselves. The forced node instead skips one election, in a much higher term
   other holder of a commit could be outvoted. That election now prefers unanimity for 1.2 s.
 - The first forced primary committed nothing with a second survivor that had restarted, because that
   node still waited for replies from an election quorum.
+
+## Details of the implementation
+
+A process aborts after a failed sync. The next one reads the end of the WAL and the vote from the disk, not
+from the page cache.
+
+The source verifies each table file before sending it. A repeated download reuses the 1 MiB chunks whose
+checksums match.
+
+| Fault | Reaction |
+|---|---|
+| Free space below a quarter of the reserve | On a primary, transactions that write get 53100 until there is space. Reads and slot drops continue. |
+| No free space | The same. The WAL has 1 MiB allocated ahead for the commits in flight; larger ones wait for space. |

@@ -9,7 +9,8 @@ per transaction and pgbench about 134, with its connection setup. Each host inje
 schedule, so no command crosses machines. A fault that overruns its interval therefore voids the run.
 
 Figures are the slowest transaction of each drill, in ms, with the method of `docs/performance.md`. Four sets
-of six VMs were used (A to D), so builds did not alternate. Each listed run passed the checker.
+of six VMs were used (A to D), so builds did not alternate. Each listed run passed the checker. They have uniform
+inventory keys; [later runs](runs-0.2.0-drills.md) have the reserved mix.
 
 | Build, VMs, path | Drill | Runs |
 |---|---|---|
@@ -24,7 +25,7 @@ of six VMs were used (A to D), so builds did not alternate. Each listed run pass
 | 2291a12, C, gateways | Rolling restart | 123; 138; 121; 128; 121; 140; 132; 112; 157; 157 |
 | 2291a12, B, gateways | Primary at 30 IOPS | 153; 155; 151 |
 | | All nodes at 30 IOPS for 15 s | 12,594, without an election |
-| The fix of bff1efa, D, gateways ([plot](drills-0.2.0.svg)) | Switchover | 183; 180; 139; 150; 137; 154; 111; 172; 161; 151 |
+| The fix of bff1efa, D, gateways | Switchover | 183; 180; 139; 150; 137; 154; 111; 172; 161; 151 |
 | | SIGKILL | 467; 508; 464; 475; 505; 459; 435; 415; 400; 484 |
 | | SIGSTOP | 1,491; 1,503; 1,539; 1,545; 1,559; 1,506; 1,510; 1,600; 1,579; 1,459 |
 

@@ -60,3 +60,12 @@ A first-come queue made child inserts wait behind a blocked `FOR UPDATE` of thei
 them pass, and can starve the waiter. A plain limit on passes would stall all child inserts behind one long
 holder. Requests therefore pass as long as the first waiter is blocked by a holder that was granted at
 most 100 grants after its arrival.
+
+## Details of the implementation
+
+A written row is unlocked when its commit record is appended, before the quorum has
+it. The next writer builds on that pending version, so one row can commit many times per network round trip.
+That writer waits for the version to commit before it reads a snapshot, returns rows or an error, calls a
+function with a side effect, or reports that it skipped the row. It also waits if the version created or
+deleted the key. Only "the row was written" is reported at once, and like any write it counts only if `COMMIT`
+succeeds.

@@ -119,3 +119,8 @@ creation. The slot was right; the node was no longer the primary. A replication 
 lease, was woken by the demotion, and evaluated `pg_is_in_recovery()` from the node's role before the node had
 been notified. The race came with replacing a polling loop, which read the node's role, by a wait on the
 replicator. The function now uses the session's own term, and a local creation waits for the lease too.
+
+## Details of the implementation
+
+The writers transfer amounts between 16 accounts beside the order mix, and consumers switch the mode about
+once a second.

@@ -32,7 +32,7 @@ short transactions add the old rows under shared row locks.
 
 ## Measurements
 
-Four nodes on separate 4-core VMs, one run each; see docs/large-transactions.md for the method.
+Four nodes on separate 4-core VMs, one run each; see docs/performance.md for the method.
 
 | Change | Before | After |
 |---|---|---|
@@ -56,3 +56,28 @@ Wrong guesses:
 
 In a profile of the large `UPDATE`, about 60% of its CPU time rereads each scanned row by key after
 locking it, and about 20% spills. The session waits for each spill instead of filling the next write set.
+
+## Details of the implementation
+
+The directory `spill/`: Temporary files of queries and large transactions, and a RocksDB that indexes each
+transaction's keys. Startup removes them, so they have no format version.
+
+A large transaction passes through four phases:
+
+- **Statements.** Each time the changes and row locks in memory reach `transaction_spill_threshold`, they move
+  to `spill/` in the primary's directory. An eighth of the node's work memory is also a threshold, and so is a
+  shortage of it. Nothing enters the WAL yet, so an open transaction delays no slot creation.
+- **`COMMIT`.** The changes enter the WAL in chunks of at most 512 entries or about 64 KiB, between other
+  commits. Each node stages them in its row store. The chunks pause while the store's flushes or compactions
+  are behind.
+- **The commit record.** All changes become visible at once, as an overlay on the tables. `COMMIT` returns and
+  releases the locks.
+- **Afterwards.** Each node drains the overlay into the tables in the background. Reads of those tables are
+  slower until then. With more than four overlays, a node drains more rows than it stages, which slows further
+  large commits.
+
+Rows of a table or index that the transaction itself created, truncated or rewrote are not staged and need no
+drain.
+
+Staged chunks and the drain's position are part of the row store, so a checkpoint, restart or reseed may happen
+at any point.

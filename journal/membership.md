@@ -56,3 +56,18 @@ Both bugs involved a primary that was elected during its own removal.
   granted, because a one-node cluster was assumed never to grant one.
 - The first fault run on real processes: a standby had no address for such a primary and aborted. The
   simulator has no addresses, so it could not find this. Heartbeats now carry the address.
+
+## Details of the implementation
+
+A record takes effect on a node as soon as its log has it. `wal/terms` keeps a copy, which follows truncation,
+outlives the segment and arrives with a seed.
+
+Each step of a change is a record, appended after the previous one has committed.
+
+- **Addition.** The node is a `learner`: it receives WAL and counts toward no quorum. When it has recovered
+  like any empty disk and lags by at most 200 ms, the primary makes it `joining`, and then a `voter`.
+- **Removal.** The node is `leaving`, and then gone. A learner is removed with one record.
+
+While a node is joining or leaving, for about 100 ms, every commit, lease, election and disk recovery needs a
+quorum of the old voters and one of the new. A direct change would be unsafe: two of four nodes could commit
+while the other three of five elect a primary. A new primary finishes an interrupted change.

@@ -68,3 +68,22 @@ trusted not to forge records or commit LSNs.
 | Refuse a second connection for one id | Admits the copy while the original is down. |
 | Refuse to start if the configured and logged addresses differ | Breaks port forwarding and other spellings, and trusts the copy. |
 | **Connect to the member's address and compare incarnations** | Chosen. One more handshake per process, and version 1 answers it. |
+
+## Details of the implementation
+
+The empty file `seed.export/stamp` shows that 0.1.0, which deletes it, has not run since.
+
+Nodes that all return to a snapshot use its next term again. A log of the primary's term is therefore a
+conflict too if it is longer than the primary's, or if its last record differs.
+
+A restored directory leads only once. It waits for a commit quorum of its peers, and up to 1.2 s for the rest;
+if one of them has a later term, it recovers like an older copy.
+
+A directory can be an older copy. So each node keeps a **witness** in `/dev/shm`: its term, its vote, and its
+acknowledged and committed LSNs. The witness survives the process, but not a reboot.
+
+| At startup | The node |
+|---|---|
+| The directory has all that the witness states | Votes normally. |
+| It has less, or less than a peer remembers | Recovers like an empty one. |
+| There is no witness | Votes only after it has heard from every other voter, and for a log at least as new as theirs. Once it has caught up with a primary and is a `standby`, it votes normally. |

@@ -43,3 +43,14 @@ CPack reuses the install rules, so the package and `cmake --install` cannot dive
 them. The notices are derived from `packages.txt`, so a new library brings its own. The unit reads
 `/var/lib/walshift`, not `/etc`, because the `cluster` commands expect configuration and data in one
 directory. debhelper's default of restarting units on an upgrade would restart a whole fleet at once.
+
+## Rolling restarts under systemd
+
+`cluster restart` started detached processes, which systemd would not supervise. The options were compared by
+reasoning, and the chosen one was tested only with a thread in place of systemd.
+
+| Option | Verdict |
+|---|---|
+| Run `systemctl restart` | Needs root, whereas the command runs as the owner of the files. |
+| The node executes the new binary in place | Works under any supervisor, but an unchanged pid does not show the restart. |
+| A signal makes the node exit with status 75, and the unit restarts it | Chosen. The same signal kills a node of 0.1.0, which the unit restarts too. |

@@ -53,3 +53,25 @@ Not built: chunks could write ascending inserts straight to their keys, with an 
 until the commit record, and an abort would purge them. That would remove the drain. Every comparison of a
 row's LSN with a snapshot's would have to know the hidden LSNs. A lean chunk would also have to mark its
 inserts: after a rollback to a savepoint, the first logged put of a key can be an update.
+
+## Loads in any order
+
+The [key filter](key-filter.md) and a Bloom filter of the spill's index had removed the three lookups of a
+random key. `bench.interfaces --groups unordered-copy` then timed each further change, with all variants at
+once on a 32-core VM. Microseconds of elapsed time per row, in three runs; compare within a position.
+
+| Variant | Random keys | A secondary index | No primary key |
+|---|---|---|---|
+| Before | 8.8, 7.2, 7.1 | 9.4, 7.4, 7.8 | 4.0, 2.8, 2.9 |
+| The index is written in the background | 8.5, 6.9, 6.6 | 8.6, 7.0, 6.9 | 3.7, 2.6, 3.3 |
+| Inserts append their locks in any order | 8.0, 6.3, 5.8 | 9.1, 6.8, 6.7 | 3.9, 3.0, 2.8 |
+| The memtable reuses its last leaf | 8.0, 5.8, 6.6 | 8.6, 6.9, 6.9 | 3.6, 2.7, 2.7 |
+| PostgreSQL 18 | 4.9, 3.3, 3.8 | 5.3, 4.4, 4.5 | 1.3, 1.5, 1.4 |
+
+The last gain is within the noise. A failed background write needs no undo: its entries stay readable in memory,
+and the next spill retries it. Hashing every appended key cost a load in key order 5%, so only the unordered
+ones are hashed. No single cost remains; parity needs a commit whose replay overlaps the statement.
+
+Alone on that VM (60f3760), the three loads took 1.41-1.98, 1.35-1.45 and 1.15-1.72 times PostgreSQL's time.
+A load in key order took 1.30-1.45 times, against 0.965 earlier on 8 cores. The old code was not timed on this
+machine, so part of that may be a regression: the spilled locks' filter is 6% of its profile.

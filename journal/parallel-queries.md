@@ -59,3 +59,10 @@ The code is in the commit "Try scans without copies and borrowed operands".
 
 Beyond the range cache, RocksDB's cost per row is the limit. Hash tables are built by one thread, and
 a scan whose rows go straight to the client has no workers.
+
+## Details of the implementation
+
+After 8,192 rows, a forward scan below an aggregation or a sort moves to up to eight workers, within the core
+limits of [readahead](parallel-readahead.md). Each filters, joins and aggregates its own key range, and
+buffers up to 1/64 of the work memory. Building a hash table and the final sort use one thread.
+`EXPLAIN ANALYZE` counts each worker as a loop.

@@ -64,3 +64,9 @@ compactions are 63% of the primary's CPU time meanwhile, and the three standbys 
 
 In a large COPY in, the I/O pool works for 0.41 of 2.31 us per row. Overlapping all of that would gain
 18%, and still leave it slower than PostgreSQL. It was not built.
+
+## Details of the implementation
+
+After 2 MiB from RocksDB, a forward scan reads up to eight key ranges ahead, with 800 KiB of work memory each.
+All scans together use up to three quarters of the cores for this, or an eighth while the node writes more
+than 2,000 keys per second.

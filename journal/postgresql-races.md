@@ -27,3 +27,12 @@ leave a slot that looks valid but cannot decode. They are the reason for
 | R19 | A stale publication cache filters rows | Each change is decoded with the publications that the WAL gives for it. |
 | R20 | An exported snapshot overlaps the stream or leaves a gap | It is the snapshot published at the slot's start LSN. |
 | R21 | The sender misses a wakeup | It registers for the applied LSN before its last check. |
+
+## Details of the implementation
+
+- Sessions never switch or cache the level. WAL insertion enforces the barrier, and only one status record is
+  in flight at a time.
+- Slot records are ordered with status records and check their conditions when they are applied. An off record
+  or a promotion removes an unfinished slot, so its `persist` fails.
+- Replay is the only synchronization of slots, and decoding needs only the WAL and the schema history.
+- Positions only rise, and only logged or saved ones release WAL.

@@ -78,3 +78,20 @@ revocations would close that, at the price of the table that the WAL search avoi
 By reading, not reproduced: a standby that has not replayed a password change accepts the old password
 on a link, and the primary accepts its token. `require_ssl` is checked at the login, not at a resumption.
 An expired token gives 28000 even if the pending request has committed.
+
+## Details of the implementation
+
+A former primary and a gateway run the same relay, which keeps one connection to each member's client port.
+Each session is a stream on it with its own 128 KiB window.
+
+- **Resume point.** After each response, the node reports how much input it has answered and how the session's
+  state changed. The relay keeps that state and the later input. The next primary checks the state like `SET`
+  and `PREPARE`.
+- **Token.** The node signs the session's identity with a key derived from the peer secret. A token expires
+  after 5 minutes, is renewed while the session is idle outside a transaction, and is replaced at each use. A
+  role that cannot log in cannot resume. Only the node that saw a token used, or its session terminated,
+  refuses it before it expires.
+- **Commit tag.** A relayed commit logs its session's id, its input offset and its unsent response. The next
+  primary ends any previous attachment of the session, then searches the WAL since the request was sent.
+- **Side effect notice.** Before an effect outside the transaction, the node waits until the relay knows not
+  to repeat the request.

@@ -124,3 +124,9 @@ segments at once stalled the syncs. That was wrong: in a second run, which sampl
 2 ms, no sync took more than 31 ms, and commits took 17 and 95 ms. The first run had shared its VM with
 another, on 16 cores with up to 32 session threads, because `hardware_concurrency` ignores the affinity mask
 (fixed in 73d58a4). We did not separate these two causes.
+
+## Details of the implementation
+
+Sessions are stackful coroutines. They share one job queue and up to one thread per core; threads wake only as
+the load needs them, and the holder of a contended lock runs first. Their code blocks in plain style on the
+primitives of `src/runtime`, which also work on plain threads.

@@ -122,3 +122,9 @@ was the insert's background work on four nodes. The benchmark now waits for it, 
   first ([chunked-decoding.md](chunked-decoding.md)).
 - A termination interrupted the wait for a slow consumer's socket. Waiting on would have kept the
   slot acquired, which defeats `pg_terminate_backend`, so the rest of the transaction is buffered.
+
+## Details of the implementation
+
+Streams on one node that have the same plugin, options and output settings share the output of the last
+100 ms. Under continuous commits, a stream at the end of the WAL sends once per 50 µs times the node's number of
+streams: every 4 ms with 80 streams, and at least every 10 ms.

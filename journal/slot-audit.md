@@ -46,3 +46,9 @@ own state cannot tell them apart under a sort, so a portal that has consumed fet
 | Positions survive a crash of all nodes | Waits for the release, which follows the durable advance. As strict as at-least-once delivery allows. |
 | Different column lists; a table published during a write | Both asserted what PostgreSQL does not do. Their replacements compare with PostgreSQL. |
 | The stream checker | Only the tolerance of `now()` grows, by the measured offset of the wall clock. |
+
+## Details of the implementation
+
+Confirmations are WAL records themselves. Once a consumer has confirmed a keepalive, its slot advances over
+slot records by itself, so the lag of an idle consumer is 0 and the WAL does not grow. One that confirms only
+commits stays at its last commit.

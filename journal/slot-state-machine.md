@@ -95,3 +95,23 @@ a checkpoint or pgbench's startup. The cause is not known.
 A diagnostic run of the local scope on 4e65f5f, on a third machine, kept pgbench's logs. Its slowest commit,
 144 ms, was a session's first transaction, and mid-run peaks were about 95 ms. That points to pgbench's
 startup, but does not show that it caused the 249 ms.
+
+## Details of the implementation
+
+Every change to a cluster slot is a WAL record that each node applies deterministically. A node numbers its
+commands and retransmits them until it replays them, and the primary appends each node's commands once and in
+order. Replay also gives the requesting node the result.
+
+1. The `create` record adds the slot. Its start position and exported snapshot are the end of this record or,
+   in lean mode, of the on record, which shares its quorum round trip.
+2. The session makes its last check for cancellation and disconnection.
+3. The `persist` record makes the slot ready. Success is returned once the node has applied it.
+
+A term-start record removes all unfinished slots, and invalidates the others if its term begins a new history
+epoch, as after a restore or a forced election. The new primary then derives the level from the remaining
+slots, appends a status record if needed, and accepts writes.
+
+Local slots follow the same transitions without records. They are synced to the file `local_slots` before
+success is returned, and the position in that file is the one that retains WAL.
+
+The limits that invalidate a slot are checked every 100 ms.

@@ -92,3 +92,10 @@ short rounds (32 faults, testing build, no order load, no extended workload), th
 
 A series with fewer than nine samples used to print a line and pass, so a soak of eight rounds checked no
 process at all. It now fails the run.
+
+## Details of the implementation
+
+The soak test never restarts two of the nodes, since that would hide a leak. It needs at least nine rounds,
+each of which creates and drops its tables. A resource's median in the last third of the run may exceed that
+of the second third by 8 MiB of memory, 64 mappings, 8 table files, 4 other descriptors, 2 threads, 32 MiB of
+WAL or 64 MiB of other files. It does not detect memory that a session frees when it ends.

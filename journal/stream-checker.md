@@ -85,3 +85,15 @@ run fitted in 32 GiB, together with its files and the four nodes.
 
 The plots use gnuplot. Debian 12's python3-matplotlib needs libboost1.74-dev, which conflicts with the
 Boost 1.81 that the build uses.
+
+## Details of the implementation
+
+The order checker verifies that each stream is complete. It requires a transaction that overlaps a slot's
+creation only if another stream shows its LSN.
+
+## One checker instead of two
+
+The order workload had a strict checker on Python objects, and a faster one on arrays that checked less. The
+array checker remains, because the benchmarks have millions of transactions. It gained `test_decoding`, the
+agreement between streams, and the exact bounds of holds and releases. We first took it for equally strict, but
+a second reading found that it accepted a `now()` between two equal requests. That is fixed and tested.

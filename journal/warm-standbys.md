@@ -8,7 +8,7 @@ switchover and took 100 s to recover.
 
 ## Options
 
-Only the third was built. The figures of the other two are estimates.
+The third was built first, from these estimates. The first was built later and is compared below.
 
 | Design | Rows that are only read | Restarted node | Work in a steady state |
 |---|---|---|---|
@@ -47,6 +47,21 @@ keys. 45 s at an offered 10,000/s, a switchover, then 10 s more. Three alternati
 Builds kept the load average at 40-100, so latency and throughput were noise and are not reported. The
 cost on the primary's read path was not measured either. These runs precede the second pass below.
 
+## Reading the replayed keys
+
+The commit "Try warming standbys from the keys that they replay" queues each patched key for the same
+loader thread and budget. Three nodes on a loaded machine, testing build, 60,000 rows, 150 hot rows of
+each kind, three alternating runs. The page counts were equal in all runs.
+
+| | Replayed keys | The primary's hot set (chosen) |
+|---|---|---|
+| Pages read after a switchover for the updated rows | 0 | 0 |
+| For rows that are only read, by key / through an index | 296 / 412 | 0 / 0 |
+| The three counts on a restarted standby | 6 / 296 / 412 | 0 / 0 / 0 |
+| The loader's CPU time during 20,000 updates | 35; 7; 14 ms | 1; 1; 1 ms |
+
+The restarted standby had loaded none of the updated rows either, but they shared one small new file.
+
 ## Mistakes and limits
 
 - A promotion first waited only for the pass in progress. A test then found 162 of 990 pages cold:
@@ -55,4 +70,16 @@ cost on the primary's read path was not measured either. These runs precede the 
   two. By extrapolation, 300,000 scattered rows take up to 10 minutes.
 - Lookups of absent keys are not listed. Backward scans warm only blocks, which a compaction replaces;
   the next such scan on the primary warms them again.
-- Elections ignore warmth. That matters if the primary fails soon after a standby's restart.
+- A cold node stands for election last, but that alone does little: with one of four nodes down, only
+  the longest log can win. A cold winner therefore transfers to a warm standby. A node is cold only if
+  its first pass has taken over a second, so a small working set causes no second change of primary.
+- That transfer first drained the sessions, which took 2.6 s [on a slow disk](runs-0.2.0-drills.md).
+
+## Details of the implementation
+
+Twice a second, each standby asks the primary for the keys and ranges that it has read, and loads them into
+its own caches, where replay keeps them current. A restarted or reseeded node gets all that the primary has
+cached. A standby spends at most 1,000 disk reads of 4 KiB per second on this, and a tenth of a core, or a
+whole one for the first load. It therefore needs minutes for a new working set of 100,000 scattered rows.
+
+Elections and transfers prefer other nodes to one whose first load has run for over a second.

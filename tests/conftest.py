@@ -11,9 +11,9 @@ from pathlib import Path
 
 import pytest
 
-from bench.cluster import REPOSITORY, Cluster
-from bench.postgres import DEBIAN_BINARY_DIRECTORY, start_postgres
-from bench.system import reserve_ports
+from harness.cluster import REPOSITORY, Cluster
+from harness.postgres import DEBIAN_BINARY_DIRECTORY, start_postgres
+from harness.system import reserve_ports
 
 LOG_TAIL_LINE_COUNT = 40
 

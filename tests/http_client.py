@@ -6,7 +6,7 @@ import http.client
 import json
 import ssl
 
-from bench.cluster import make_token_headers
+from harness.cluster import make_token_headers
 
 
 class HttpClient:

@@ -5,7 +5,7 @@ import re
 
 import pytest
 
-from bench.cluster import REPOSITORY
+from harness.cluster import REPOSITORY
 
 SOURCE_DIRECTORY = REPOSITORY / "src"
 
@@ -52,6 +52,15 @@ def test_subdirectories_have_no_dependency_cycle(module):
         included_directories = set(re.findall(r'#include "(.*)/', path.read_text()))
         sorter.add(directory, *included_directories - {directory})
     sorter.prepare()  # Raises CycleError, which lists the directories.
+
+
+def test_transaction_files_have_no_dependency_cycle():
+    """A header and its source file count as one."""
+    sorter = graphlib.TopologicalSorter()
+    for path in (SOURCE_DIRECTORY / "transaction").rglob("*.*"):
+        name = str(path.relative_to(SOURCE_DIRECTORY).with_suffix(""))
+        sorter.add(name, *set(re.findall(r'#include "(.*)\.h"', path.read_text())) - {name})
+    sorter.prepare()
 
 
 @pytest.mark.parametrize("module", ["consensus", "slot"])

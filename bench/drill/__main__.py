@@ -10,19 +10,20 @@ import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
-from bench.clock import read_clock
-from bench.cluster import REPOSITORY, Cluster, FleetCluster, start_walshift
 from bench.drill.consumers import switch_modes
 from bench.drill.faults import FAULTS, Schedule, inject_faults, sleep_until
 from bench.drill.load import PoolOptions, start_load
 from bench.drill.recording import Recording, check_recording, read_recordings, write_recording
 from bench.drill.summary import find_misses, format_observations, observe_events, plot_latency
-from bench.experiment import Experiment
-from bench.gateway import start_gateway
 from bench.hardware import describe_machine, describe_round_trip
-from bench.program import (MissedTarget, add_count_option, add_subcommand, create_parser,
-                           print_progress, run_program)
-from bench.system import CommandError, create_directory, read_cpu_seconds
+from harness.clock import read_clock
+from harness.cluster import REPOSITORY, Cluster, FleetCluster, start_walshift
+from harness.experiment import Experiment
+from harness.gateway import start_gateway
+from harness.program import (MissedTarget, add_count_option, add_subcommand, create_parser,
+                             print_progress, run_program)
+from harness.system import CommandError, create_directory, read_cpu_seconds
+from harness.workload import set_reservable
 
 
 def create_schedule(options: argparse.Namespace, start_time: float) -> Schedule:
@@ -32,6 +33,8 @@ def create_schedule(options: argparse.Namespace, start_time: float) -> Schedule:
 def load_tables(cluster: Cluster, options: argparse.Namespace) -> None:
     print_progress(f"{describe_machine()}, {describe_round_trip(cluster.get_primary())}")
     Experiment(cluster, options.parcels).load_tables()
+    is_reserved = not options.no_reservations and set_reservable(cluster.get_primary(), True)
+    print_progress(f"Loaded the tables of the {'reserved mix' if is_reserved else 'mix'}")
     cluster.wait_for_replay(cluster.nodes, timeout=600)
 
 
@@ -134,6 +137,9 @@ def parse_options() -> argparse.Namespace:
                              help="this machine's copy of the cluster's directory")
     for command in run, prepare, clients:
         add_count_option(command, "--parcels", 1_000_000, "rows in the parcels table")
+    for command in run, prepare:
+        command.add_argument("--no-reservations", action="store_true",
+                             help="lock inventory rows, as a build without reservable columns does")
     for command in run, clients:
         add_count_option(command, "--sessions", 800, "connections of the pool")
         add_count_option(command, "--rate", 20_000, "transactions per second; 0 is unthrottled", 0)

@@ -12,12 +12,12 @@ from typing import TypeVar
 
 import psycopg
 
-from bench.clock import read_clock
-from bench.cluster import Cluster
-from bench.consumer import Consumer, Stream
-from bench.experiment import insert_marker
-from bench.system import CommandError
 from bench.targets import SWITCH_INTERVAL_SECONDS
+from harness.clock import read_clock
+from harness.cluster import Cluster
+from harness.consumer import Consumer, Stream
+from harness.experiment import insert_marker
+from harness.system import CommandError
 
 T = TypeVar("T")
 

@@ -5,10 +5,10 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
-from bench.clock import read_clock
-from bench.cluster import Cluster, Node
-from bench.program import print_progress
-from bench.system import wait_until
+from harness.clock import read_clock
+from harness.cluster import Cluster, Node
+from harness.program import print_progress
+from harness.system import wait_until
 
 # Every host determines the primary this long before a fault, so that all find the same one.
 PREPARATION_SECONDS = 1

@@ -9,10 +9,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from bench.checker.history import REQUEST, UNACKNOWLEDGED, Records
-from bench.clock import INITIAL_CLOCK_DIFFERENCE
-from bench.server import Server
-from bench.system import CommandError
+from harness.checker.history import REQUEST, UNACKNOWLEDGED, Records
+from harness.clock import INITIAL_CLOCK_DIFFERENCE
+from harness.server import Server
+from harness.system import CommandError
 
 COMMITTED, FAILED, UNKNOWN, WRONG_RESULT = range(4)
 # `Attempt` of load_generator.cc. The attempts of a transaction have the same scheduled_time.

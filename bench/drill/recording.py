@@ -7,18 +7,16 @@ from pathlib import Path
 
 import numpy as np
 
-from bench.checker.arrays import require_all, select_script
-from bench.checker.bulk_streams import check_streams_in_bulk
-from bench.checker.bulk_tables import (Dump, TableArrays, check_dump, check_replicas, dump_tables,
-                                       fetch_relations)
-from bench.checker.history import Records
-from bench.checker.tables import AFTER_ALL_REQUESTS
-from bench.cluster import Cluster
-from bench.consumer import Stream
 from bench.drill.faults import Event
 from bench.drill.load import ATTEMPT, COMMITTED, WRONG_RESULT, convert_attempts
-from bench.system import create_directory
-from bench.workload import ORDER
+from harness.checker.arrays import require_all, select_script
+from harness.checker.history import Records
+from harness.checker.streams import check_streams
+from harness.checker.tables import TableArrays, check_final_tables, fetch_relations
+from harness.cluster import Cluster
+from harness.consumer import Stream
+from harness.system import create_directory
+from harness.workload import ORDER
 
 
 @dataclass
@@ -64,17 +62,13 @@ def check_responses(attempts: Records, tables: TableArrays) -> None:
 def check_recording(recording: Recording, cluster: Cluster, clock_tolerance_seconds: float) -> str:
     """Compares every node's tables and the streams with the attempts. Raises Violation."""
     cluster.wait_for_replay(cluster.nodes, timeout=600)
-    first_node, *other_nodes = cluster.nodes
+    first_node = cluster.nodes[0]
     requests = convert_attempts(recording.attempts, clock_tolerance_seconds)
     with create_directory("walshift-tables-") as directory:
-        dump = Dump(directory / "tables", AFTER_ALL_REQUESTS)
-        dump_tables(first_node, dump.directory)
-        check_replicas(dump, other_nodes)
-        tables = check_dump(dump, requests,
-                            first_node.fetch_value("SELECT max(parcel_id) FROM parcels"))
+        tables = check_final_tables(cluster.nodes, directory / "tables", requests,
+                                    first_node.fetch_value("SELECT max(parcel_id) FROM parcels"))
         check_responses(recording.attempts, tables)
-    streamed_count = check_streams_in_bulk(recording.streams, requests, tables,
-                                           fetch_relations(first_node))
+    streamed_count = check_streams(recording.streams, requests, tables, fetch_relations(first_node))
     return (f"acknowledged commits: {np.sum(recording.attempts['outcome'] == COMMITTED):,}; "
             f"mode switches: {2 * len(recording.streams)}; "
             f"streamed transactions: {streamed_count:,}")

@@ -6,11 +6,11 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from bench.checker.history import Records
 from bench.drill.faults import FAULTS, Event
 from bench.drill.load import COMMITTED, UNKNOWN
 from bench.timeline import find_scheduled_within, write_timeline
-from bench.workload import compute_latency_ms
+from harness.checker.history import Records
+from harness.workload import compute_latency_ms
 
 ROW_FORMAT = "{:<10} {:>7} {:>9} {:>7} {:>11} {:>7} {:>7} {:>8} {:>7}  {}"
 
@@ -39,29 +39,34 @@ def observe_events(attempts: Records, events: Sequence[Event]) -> Iterator[Obser
             [compute_latency_ms(commits, percent) for percent in (50, 99.9, 100)])
 
 
+def format_observation(observation: Observation) -> str:
+    event, error_counts = observation.event, observation.error_counts
+    return ROW_FORMAT.format(
+        event.fault_name, f"{event.end_time - event.start_time:.2f}",
+        f"{observation.commit_count:,}", error_counts.total(), observation.disconnect_count,
+        observation.unknown_count, *(f"{latency:.1f}" for latency in observation.latencies_ms),
+        ", ".join(f"{code}: {count}" for code, count in error_counts.most_common())).rstrip()
+
+
 def format_observations(observations: Sequence[Observation]) -> str:
     rows = [ROW_FORMAT.format("FAULT", "SECONDS", "COMMITS", "ERRORS", "DISCONNECTS", "UNKNOWN",
                               "P50 MS", "P99.9 MS", "MAX MS", "SQLSTATES")]
-    rows += [ROW_FORMAT.format(
-        each.event.fault_name, f"{each.event.end_time - each.event.start_time:.2f}",
-        f"{each.commit_count:,}", each.error_counts.total(), each.disconnect_count,
-        each.unknown_count, *(f"{latency:.1f}" for latency in each.latencies_ms),
-        ", ".join(f"{code}: {count}" for code, count in each.error_counts.most_common())).rstrip()
-        for each in observations]
+    rows += map(format_observation, observations)
     return "\n".join(rows)
 
 
 def find_misses(observations: Sequence[Observation], has_gateway: bool) -> Iterator[str]:
-    for number, each in enumerate(observations, 1):
-        name, start_time, end_time = each.event
+    for number, observation in enumerate(observations, 1):
+        name, start_time, end_time = observation.event
         fault = FAULTS[name]
         if fault.needs_gateway and not has_gateway:
             continue
         for label, value, limit in [
-                ("errors", each.error_counts.total(), math.inf if fault.allows_errors else 0),
-                ("disconnects", each.disconnect_count, 0),
-                ("unknown outcomes", each.unknown_count, 0),
-                ("maximum latency in ms", each.latencies_ms[-1], fault.max_latency_ms),
+                ("errors", observation.error_counts.total(), math.inf
+                 if fault.allows_errors else 0),
+                ("disconnects", observation.disconnect_count, 0),
+                ("unknown outcomes", observation.unknown_count, 0),
+                ("maximum latency in ms", observation.latencies_ms[-1], fault.max_latency_ms),
                 ("duration in s", end_time - start_time, fault.max_duration_seconds)]:
             # Without a commit, the latency is NaN.
             if not value <= limit:

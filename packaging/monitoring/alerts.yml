@@ -56,6 +56,38 @@ groups:
         annotations:
           summary: "{{ $labels.standby }} is over 256 MiB behind. Check its disk, CPU and network."
 
+      - alert: WalshiftStandbyNearReseed
+        expr: walshift_replication_lag_bytes > ignoring (standby) group_left () walshift_peer_wal_keep_bytes / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.standby }} is halfway to a reseed. Start it, or free disk space."
+
+      - alert: WalshiftArchiveLagging
+        expr: walshift_archive_lag_seconds > 60
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.node_name }} lacks recent commits. Check its directory."
+
+      - alert: WalshiftArchiveGap
+        expr: increase(walshift_archive_gaps_total[6h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive of {{ $labels.node_name }} has a gap. Take a new backup."
+
+      - alert: WalshiftCorruptionFound
+        expr: increase(walshift_scan_corruptions_total[6h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node_name }} has found a corrupt file. Check its disk."
+
+      - alert: WalshiftScanStalled
+        expr: increase(walshift_scan_passes_total[1d]) == 0
+        for: 13d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node_name }} has finished no scan in 14 days. Raise background_scan_rate."
+
       - alert: WalshiftSlowCommits
         expr: |
           histogram_quantile(0.999,

@@ -55,7 +55,8 @@ CatalogPtr Catalog::apply_changes(std::span<const Change> changes) const {
 
 CatalogPtr Catalog::create_successor(std::span<const Change> changes, uint64_t version) const {
   static std::atomic<uint64_t> instance_count = 0;
-  auto successor = std::make_shared<Catalog>(*this);
+  // With make_shared, each transaction would write a count in the cache line of instance_id_.
+  const std::shared_ptr<Catalog> successor = std::make_unique<Catalog>(*this);
   successor->version_ = version;
   successor->instance_id_ = ++instance_count;
   for (const Change& change : changes) {

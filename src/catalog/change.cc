@@ -40,14 +40,20 @@ static bool is_defined(ReplicaIdentity identity, FormatVersion) {
   return false;
 }
 
+static auto get_fields(Extension& object) {
+  return std::tie(object.oid, object.name, object.owner_oid);
+}
+
 static auto get_fields(Schema& object) {
-  return std::tie(object.oid, object.name, codec::kSinceVersion2, object.has_unicode_rules);
+  return std::tie(object.oid, object.name, codec::kSinceVersion2, object.has_unicode_rules,
+                  object.extensions);
 }
 
 static auto get_fields(Column& object) {
   return std::tie(object.name, object.number, object.type.oid, object.type.typmod,
                   object.is_not_null, object.is_dropped, object.identity, object.default_expression,
-                  codec::kSinceVersion2, object.collation);
+                  codec::kSinceVersion2, object.collation, object.is_reservable,
+                  object.generation_expression, object.generation_columns);
 }
 
 static auto get_fields(Index& object) {
@@ -118,13 +124,23 @@ static auto get_fields(PublicationTable& object) {
 
 static auto get_fields(Publication& object) {
   return std::tie(object.oid, object.name, object.has_all_tables, object.is_via_partition_root,
-                  object.actions, object.schema_oids, object.tables);
+                  object.actions, object.schema_oids, object.tables, codec::kSinceVersion2,
+                  object.has_generated_columns);
+}
+
+static auto get_fields(RoleSetting& object) {
+  return std::tie(object.name, object.value, object.is_for_database);
+}
+
+static auto get_fields(DefaultGrants& object) {
+  return std::tie(object.oid, object.schema_oid, object.object_kind, object.grants);
 }
 
 static auto get_fields(Role& object) {
   return std::tie(object.oid, object.name, object.is_superuser, object.can_login,
                   object.can_replicate, object.inherits, object.password_verifier,
-                  object.parent_oids);
+                  object.parent_oids, codec::kSinceVersion2, object.settings,
+                  object.default_grants);
 }
 
 static auto get_fields(Grant& object) { return std::tie(object.grantee_oid, object.privileges); }

@@ -40,6 +40,7 @@ void History::reset_entries(Lsn end_lsn, CatalogPtr catalog) {
 }
 
 void History::add_catalog(Lsn end_lsn, CatalogPtr catalog) {
+<<<<<<< HEAD
   const std::lock_guard lock(mutex_);
   if (end_lsn > end_lsns_.back()) {
     end_lsns_.push_back(end_lsn);
@@ -59,10 +60,18 @@ void History::release_catalogs() {
 
 void History::remove_expired_catalogs_unlocked() const {
   std::erase_if(catalogs_, [](const auto& entry) { return entry.second.expired(); });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard lock(mutex_);
+  catalogs_[end_lsn] = std::move(catalog);
+=======
+  const LockGuard lock(mutex_);
+  catalogs_[end_lsn] = std::move(catalog);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 CatalogPtr History::get_catalog_at(Lsn lsn) const { return get_entry_at(lsn).second; }
 
+<<<<<<< HEAD
 Lsn History::get_oldest_lsn() const {
   const std::lock_guard lock(mutex_);
   return end_lsns_.front();
@@ -127,12 +136,41 @@ CatalogPtr History::rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end
 void History::prepare_discard(Lsn lsn) const {
   if (lsn >= get_oldest_lsn()) {
     get_entry_at(lsn);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
+  const std::lock_guard lock(mutex_);
+  const auto successor = catalogs_.upper_bound(lsn);
+  if (successor == catalogs_.begin()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "schema history for LSN {} was removed: it starts at {}", format_lsn(lsn),
+                format_lsn(successor->first));
+=======
+std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
+  const LockGuard lock(mutex_);
+  const auto successor = catalogs_.upper_bound(lsn);
+  if (successor == catalogs_.begin()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "schema history for LSN {} was removed: it starts at {}", format_lsn(lsn),
+                format_lsn(successor->first));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 }
 
 void History::discard_before(Lsn lsn) {
+<<<<<<< HEAD
   if (lsn < get_oldest_lsn()) {
     return;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard lock(mutex_);
+  const auto successor = catalogs_.upper_bound(lsn);
+  if (successor != catalogs_.begin()) {
+    catalogs_.erase(catalogs_.begin(), std::prev(successor));
+=======
+  const LockGuard lock(mutex_);
+  const auto successor = catalogs_.upper_bound(lsn);
+  if (successor != catalogs_.begin()) {
+    catalogs_.erase(catalogs_.begin(), std::prev(successor));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   const auto [end_lsn, catalog] = get_entry_at(lsn);
   const std::lock_guard lock(mutex_);
@@ -155,7 +193,17 @@ std::string History::encode(Lsn lsn, FormatVersion format_version) const {
 void History::restore(std::string_view encoded) {
   ByteReader reader(encoded);
   const Lsn end_lsn = reader.read_varint();
+<<<<<<< HEAD
   reset_entries(end_lsn, Catalog::decode_objects(reader));
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const CatalogPtr catalog = Catalog::decode_objects(reader);
+  const std::lock_guard lock(mutex_);
+  catalogs_ = {{end_lsn, catalog}};
+=======
+  const CatalogPtr catalog = Catalog::decode_objects(reader);
+  const LockGuard lock(mutex_);
+  catalogs_ = {{end_lsn, catalog}};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace walshift::catalog

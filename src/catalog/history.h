@@ -3,12 +3,18 @@
 #include <deque>
 #include <functional>
 #include <map>
+<<<<<<< HEAD
 #include <mutex>
 #include <optional>
+||||||| f3cb858 (Restore the tree of 0.2.0)
+#include <mutex>
+=======
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include <string>
 #include <string_view>
 
 #include "catalog/catalog.h"
+#include "common/mutex.h"
 
 namespace walshift::catalog {
 
@@ -57,12 +63,20 @@ class History {
   void reset_entries(Lsn end_lsn, CatalogPtr catalog);
   void remove_expired_catalogs_unlocked() const;
 
+<<<<<<< HEAD
   ChangeReader read_changes_;
   mutable std::mutex mutex_;
   std::deque<Lsn> end_lsns_;                                      // Of all entries, ascending.
   std::map<Lsn, CatalogPtr> owned_catalogs_;                      // Always includes the oldest.
   mutable std::deque<CatalogPtr> rebuilt_catalogs_;               // The latest few.
   mutable std::map<Lsn, std::weak_ptr<const Catalog>> catalogs_;  // All that are in memory.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  mutable std::mutex mutex_;
+  std::map<Lsn, CatalogPtr> catalogs_;
+=======
+  mutable Mutex mutex_;
+  std::map<Lsn, CatalogPtr> catalogs_ GUARDED_BY(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::catalog

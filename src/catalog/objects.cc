@@ -25,7 +25,7 @@ bool Index::has_expressions() const {
   return !elements.empty() && (!predicate.empty() || absl::c_linear_search(columns, 0));
 }
 
-void Table::decode_row(std::string_view encoded_row, types::Row& values,
+bool Table::decode_row(std::string_view encoded_row, types::Row& values,
                        types::ColumnMask skipped_columns) const {
   values.resize(columns.size());
   bool reads_dropped_column = false;
@@ -37,12 +37,13 @@ void Table::decode_row(std::string_view encoded_row, types::Row& values,
   if (!missing_values.empty()) {
     types::decode_row(missing_values, values, skipped_columns);
   }
-  types::decode_row(encoded_row, values, skipped_columns);
+  const bool has_external_values = types::decode_row(encoded_row, values, skipped_columns);
   for (size_t index = 0; reads_dropped_column && index < values.size(); ++index) {
     if (columns[index].is_dropped) {
       values[index] = {};
     }
   }
+  return has_external_values;
 }
 
 std::vector<std::string> Table::get_column_names(

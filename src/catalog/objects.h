@@ -29,11 +29,19 @@ inline constexpr Oid kPublicSchemaOid = 2200;
 inline constexpr Oid kInformationSchemaOid = 13000;
 inline constexpr Oid kFirstUserOid = 16384;
 
+// Makes a group of built-in functions available (sql/functions/extensions.h).
+struct Extension {
+  Oid oid = kInvalidOid;
+  std::string name;
+  Oid owner_oid = kInvalidOid;
+};
+
 struct Schema {
   Oid oid = kInvalidOid;
   std::string name;
   // Of pg_catalog, which holds the default collation. See Catalog::has_unicode_rules.
   bool has_unicode_rules = false;
+  std::vector<Extension> extensions;
 
   bool is_system() const { return oid == kSystemSchemaOid || oid == kInformationSchemaOid; }
 };
@@ -51,6 +59,15 @@ struct Column {
   // Empty without a default. A sequence is referenced as `nextval('schema.name'::regclass)`.
   std::string default_expression;
   types::Collation collation = types::Collation::kDefault;
+  // `SET c = c + x` takes a reservation instead of an exclusive lock, which frees a hot row from
+  // the clients' round trip. Off by default, because some applications use such an UPDATE as a
+  // mutex. Turn it on for counters that many transactions change at once. See
+  // journal/reservable-columns.md.
+  bool is_reservable = false;
+  std::string generation_expression;                // Of GENERATED ALWAYS AS (...) STORED.
+  std::vector<AttributeNumber> generation_columns;  // Those that `generation_expression` reads.
+
+  bool is_generated() const { return !generation_expression.empty(); }
 };
 
 struct IndexElement {
@@ -158,8 +175,8 @@ struct Table {
   bool is_view() const { return !view_query.empty(); }
 
   // Replaces `values` with one value per element of `columns`. Dropped columns are NULL, and the
-  // values of `skipped_columns` are unspecified.
-  void decode_row(std::string_view encoded_row, types::Row& values,
+  // values of `skipped_columns` are unspecified. Returns the result of types::decode_row.
+  bool decode_row(std::string_view encoded_row, types::Row& values,
                   types::ColumnMask skipped_columns = 0) const;
 
   const Column& get_column(AttributeNumber number) const { return columns[number - 1]; }
@@ -257,6 +274,12 @@ struct Publication {
   PublishedActions actions{true, true, true, true};
   std::vector<Oid> schema_oids;
   std::vector<PublicationTable> tables;
+  bool has_generated_columns = false;
+
+  // True if `column` is published when its table has no column list.
+  bool includes_by_default(const Column& column) const {
+    return !column.is_dropped && (has_generated_columns || !column.is_generated());
+  }
 
   // Returns the entry of `tables` for `table_oid`, or nullptr.
   const PublicationTable* find_table(Oid table_oid) const;

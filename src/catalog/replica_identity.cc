@@ -7,8 +7,16 @@
 namespace walshift::catalog {
 namespace {
 
-// Returns the error detail if `entry` conflicts with the replica identity of `table`, or nullptr.
-const char* find_identity_conflict(const Table& table, const PublicationTable& entry) {
+// Returns the error detail if `publication` conflicts with the replica identity of `table`.
+const char* find_identity_conflict(const Table& table, const Publication& publication) {
+  const PublicationTable* listed_entry = publication.find_table(table.oid);
+  const PublicationTable entry = listed_entry != nullptr ? *listed_entry : PublicationTable();
+  for (const Column& column : table.columns) {
+    if (entry.columns.empty() && column.is_generated() && !publication.has_generated_columns &&
+        table.is_replica_identity_column(column.number)) {
+      return "Replica identity must not contain unpublished generated columns.";
+    }
+  }
   for (const AttributeNumber number : entry.row_filter_columns) {
     if (!table.is_replica_identity_column(number)) {
       return "Column used in the publication WHERE expression is not part of the replica identity.";
@@ -39,8 +47,7 @@ void check_replica_identity(const Catalog& catalog, const Table& table, RowOpera
       continue;
     }
     is_published = true;
-    const PublicationTable* entry = publication->find_table(table.oid);
-    if (const char* detail = entry != nullptr ? find_identity_conflict(table, *entry) : nullptr) {
+    if (const char* detail = find_identity_conflict(table, *publication)) {
       throw Error(sql_state::kInvalidColumnReference, "cannot {} table \"{}\"", verb, table.name)
           .with_detail(detail);
     }

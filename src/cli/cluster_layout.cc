@@ -39,19 +39,24 @@ std::string choose_host(const ClusterOptions& options, int cluster_index, int no
   return options.hosts[(first_index + shift + node_index) % host_count];
 }
 
-std::string generate_secret() { return absl::BytesToHexString(generate_random_bytes(24)); }
+// Distinguishes a generated name from those in other data directories.
+std::string format_name_suffix(uint64_t system_identifier) {
+  return fmt::format("-{:08x}", static_cast<uint32_t>(system_identifier));
+}
+
+std::string choose_cluster_name(const ClusterOptions& options, int cluster_index,
+                                uint64_t system_identifier) {
+  if (options.name.empty()) {
+    return fmt::format("cluster{}{}", cluster_index + 1, format_name_suffix(system_identifier));
+  }
+  return options.cluster_count == 1 ? options.name
+                                    : fmt::format("{}-{}", options.name, cluster_index + 1);
+}
 
 // Clients get the members' certificate too, unless the settings name another.
 void configure_tls(const Path& directory, server::Configuration& configuration) {
-  std::vector<std::string> hosts;
-  for (const server::MemberConfiguration& member : configuration.members) {
-    hosts.push_back(runtime::parse_address(member.peer_address).host);
-  }
   const Path& path = configuration.certificate_directory = "certificates";
-  runtime::generate_certificate_directory(
-      directory / path,
-      fmt::format("Walshift {} {}", configuration.cluster_name, configuration.system_identifier),
-      hosts);
+  generate_certificates(directory / path, configuration);
   configuration.settings.emplace("ssl_cert_file", runtime::get_certificate_path(path));
   configuration.settings.emplace("ssl_key_file", runtime::get_private_key_path(path));
   configuration.settings.emplace("require_ssl", "on");
@@ -61,8 +66,7 @@ std::string escape_dsn_value(const std::string& value) {
   return absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"'", "\\'"}, {" ", "\\ "}});
 }
 
-void write_cluster_files(const Path& directory, const std::string& name, int cluster_index,
-                         const ClusterOptions& options) {
+void write_cluster_files(const Path& directory, int cluster_index, const ClusterOptions& options) {
   const int base_port = options.base_port + cluster_index * kPortsPerCluster;
   write_file_atomically(directory / server::kBasePortFileName, fmt::format("{}\n", base_port));
   write_file_atomically(directory / server::kLayoutVersionFileName, "2\n");
@@ -73,17 +77,17 @@ void write_cluster_files(const Path& directory, const std::string& name, int clu
     return runtime::format_address(
         {choose_host(options, cluster_index, index), static_cast<uint16_t>(port)});
   };
+  const uint64_t system_identifier = generate_random_number() >> 1;  // Clients read it as a bigint.
   server::Configuration configuration{
-      .cluster_name = name,
-      // Clients read it as a bigint.
-      .system_identifier = generate_random_number() >> 1,
+      .cluster_name = choose_cluster_name(options, cluster_index, system_identifier),
+      .system_identifier = system_identifier,
       .password_file = "password",
       .peer_secret_file = "peer_secret",
       .settings = options.settings,
   };
   const std::string password = generate_secret();
   write_file_atomically(directory / configuration.password_file, password + "\n");
-  write_file_atomically(directory / "pgpass", fmt::format("*:*:*:postgres:{}\n", password));
+  write_passfile(directory, password);
   write_file_atomically(directory / configuration.peer_secret_file, generate_secret() + "\n");
 
   for (int index = 0; index < options.node_count; ++index) {
@@ -166,10 +170,38 @@ std::vector<NodeLayout> load_cluster_nodes(const Path& directory) {
 
 }  // namespace
 
+std::string generate_secret() { return absl::BytesToHexString(generate_random_bytes(24)); }
+
+void write_passfile(const Path& cluster_directory, const std::string& password) {
+  write_file_atomically(cluster_directory / "pgpass",
+                        fmt::format("*:*:*:postgres:{}\n",
+                                    absl::StrReplaceAll(password, {{"\\", "\\\\"}, {":", "\\:"}})));
+}
+
+void generate_certificates(const Path& directory, const server::Configuration& configuration) {
+  std::vector<std::string> hosts;
+  for (const server::MemberConfiguration& member : configuration.members) {
+    hosts.push_back(runtime::parse_address(member.peer_address).host);
+  }
+  runtime::generate_certificate_directory(
+      directory, fmt::format("Walshift {}", configuration.system_identifier), hosts);
+}
+
+std::string NodeLayout::get_short_cluster_name() const {
+  return configuration.cluster_name.ends_with(format_name_suffix(configuration.system_identifier))
+             ? configuration_path.parent_path().filename().string()
+             : configuration.cluster_name;
+}
+
+bool NodeLayout::is_in_cluster(std::string_view name) const {
+  return name == configuration.cluster_name ||
+         name == configuration_path.parent_path().filename().native();
+}
+
 bool NodeLayout::has_data() const { return node::has_data(configuration.data_directory); }
 
 std::string NodeLayout::get_qualified_name() const {
-  return fmt::format("{}/{}", configuration.cluster_name, configuration.node_name);
+  return fmt::format("{}/{}", get_short_cluster_name(), configuration.node_name);
 }
 
 std::string NodeLayout::get_host() const {
@@ -233,7 +265,7 @@ std::vector<Path> create_missing_clusters(const Path& data_directory,
     fs::remove_all(temporary_directory);
     create_directories_durably(temporary_directory);
     fs::permissions(temporary_directory, fs::perms::owner_all);
-    write_cluster_files(temporary_directory, name, index, options);
+    write_cluster_files(temporary_directory, index, options);
     write_file_atomically(temporary_directory / server::kMonitoringTokenFileName,
                           monitoring_token + "\n");
     fs::rename(temporary_directory, data_directory / name);
@@ -296,14 +328,31 @@ std::vector<NodeLayout> load_nodes(const Path& data_directory) {
   }
   // Shorter names first puts cluster2 before cluster10.
   std::ranges::sort(nodes, {}, [](const NodeLayout& node) {
-    return std::pair(node.configuration.cluster_name.size(), node.get_qualified_name());
+    const std::string name = node.get_short_cluster_name();
+    return std::tuple(name.size(), name, node.configuration.cluster_name,
+                      node.configuration.node_name);
   });
   return nodes;
 }
 
 std::vector<NodeLayout> select_nodes(std::vector<NodeLayout> nodes, std::string_view name) {
+<<<<<<< HEAD
   std::erase_if(nodes,
                 [&](const NodeLayout& node) { return !name.empty() && !node.has_name(name); });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::erase_if(nodes, [&](const NodeLayout& node) {
+    return !name.empty() && name != node.configuration.node_name &&
+           name != node.get_qualified_name();
+  });
+=======
+  const size_t slash_index = name.rfind('/');
+  std::erase_if(nodes, [&](const NodeLayout& node) {
+    const std::string& node_name = node.configuration.node_name;
+    return !name.empty() && name != node_name &&
+           !(name.substr(slash_index + 1) == node_name &&
+             node.is_in_cluster(name.substr(0, slash_index)));
+  });
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (nodes.empty()) {
     throw Error(sql_state::kUndefinedObject, "node \"{}\" does not exist", name)
         .with_hint("walshift cluster status lists the nodes.");
@@ -333,9 +382,8 @@ std::vector<NodeLayout> select_host_nodes(std::vector<NodeLayout> nodes, std::st
 }
 
 std::vector<NodeLayout> select_one_cluster(std::vector<NodeLayout> nodes, std::string_view name) {
-  std::erase_if(nodes, [&](const NodeLayout& node) {
-    return !name.empty() && node.configuration.cluster_name != name;
-  });
+  std::erase_if(nodes,
+                [&](const NodeLayout& node) { return !name.empty() && !node.is_in_cluster(name); });
   if (nodes.empty()) {
     throw Error(sql_state::kUndefinedObject, "cluster \"{}\" does not exist", name);
   }

@@ -25,6 +25,7 @@ struct ClusterOptions {
   int cluster_count = 1;
   std::map<std::string, std::string> settings;
   std::vector<std::string> hosts;  // Empty for clusters on loopback.
+  std::string name;                // Empty for generated names.
 };
 
 struct NodeLayout {
@@ -33,7 +34,13 @@ struct NodeLayout {
 
   Path get_log_path() const { return Path(configuration_path).replace_extension("log"); }
 
-  // Returns "CLUSTER/NODE".
+  // Returns cluster_name or, in place of a generated one, the name of the cluster's directory.
+  std::string get_short_cluster_name() const;
+
+  // Returns whether `name` is cluster_name or the name of the cluster's directory.
+  bool is_in_cluster(std::string_view name) const;
+
+  // Returns "CLUSTER/NODE", with the short name.
   std::string get_qualified_name() const;
   bool has_name(std::string_view name) const {
     return name == configuration.node_name || name == get_qualified_name();
@@ -53,6 +60,14 @@ struct NodeLayout {
   // The same with the contents of password_file, which an operator can change without pgpass.
   std::string format_dsn_with_password() const;
 };
+
+std::string generate_secret();
+
+// Writes the file pgpass, for libpq.
+void write_passfile(const Path& cluster_directory, const std::string& password);
+
+// Creates a certificate directory for the members of `configuration`.
+void generate_certificates(const Path& directory, const server::Configuration& configuration);
 
 // Exists from the start of `backup restore` until it succeeds.
 inline Path get_restore_directory(const Path& data_directory) {

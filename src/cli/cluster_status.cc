@@ -173,12 +173,15 @@ void add_health_and_lag(Json& cluster) {
 
 const Json* find_by_name(const Json& entries, std::string_view name) {
   const auto entry = std::find_if(entries.begin(), entries.end(),
-                                  [&](const Json& each) { return each["name"] == name; });
+                                  [&](const Json& candidate) { return candidate["name"] == name; });
   return entry == entries.end() ? nullptr : &*entry;
 }
 
 const Json& get_cluster_entry(const Json& status, const NodeLayout& node) {
-  return *find_by_name(status["clusters"], node.configuration.cluster_name);
+  const Json& clusters = status["clusters"];
+  return *std::find_if(clusters.begin(), clusters.end(), [&](const Json& cluster) {
+    return cluster["cluster_name"] == node.configuration.cluster_name;
+  });
 }
 
 const Json& get_node_entry(const Json& status, const NodeLayout& node) {
@@ -213,11 +216,15 @@ Json fetch_status(const std::vector<NodeLayout>& nodes) {
   auto node = nodes.begin();
   for (auto& batch : batches) {
     for (Json& entry : batch.get()) {
-      const std::string& cluster_name = (node++)->configuration.cluster_name;
-      if (clusters.empty() || clusters.back()["name"] != cluster_name) {
-        clusters.push_back({{"name", cluster_name}, {"health", nullptr}, {"nodes", Json::array()}});
+      const std::string& cluster_name = node->configuration.cluster_name;
+      if (clusters.empty() || clusters.back()["cluster_name"] != cluster_name) {
+        clusters.push_back({{"name", node->get_short_cluster_name()},
+                            {"cluster_name", cluster_name},
+                            {"health", nullptr},
+                            {"nodes", Json::array()}});
       }
       clusters.back()["nodes"].push_back(std::move(entry));
+      ++node;
     }
   }
   std::for_each(clusters.begin(), clusters.end(), add_health_and_lag);

@@ -1,3 +1,4 @@
+#include <re2/re2.h>
 #include <sys/resource.h>
 
 #include <CLI/CLI.hpp>
@@ -5,21 +6,26 @@
 #include "cli/allocator.h"
 #include "cli/backup_commands.h"
 #include "cli/cluster_commands.h"
+#include "cli/credential_commands.h"
 #include "cli/directory_guards.h"
 #include "cli/force_commands.h"
 #include "cli/gateway_command.h"
 #include "cli/hosts_file.h"
 #include "cli/membership_commands.h"
+#include "cli/restore_commands.h"
 #include "cli/status_report.h"
 #include "cli/wal_commands.h"
 #include "common/error.h"
 #include "server/run_server.h"
+#include "types/datetime.h"
+#include "types/type.h"
 
 namespace walshift::cli {
 namespace {
 
 constexpr int kUsageExitCode = 2;
 constexpr int kUnhealthyExitCode = 3;
+constexpr int kRestartExitCode = 75;  // Also in packaging/walshift@.service.
 
 struct Arguments {
   std::string path;
@@ -28,6 +34,10 @@ struct Arguments {
   std::string host;
   std::string dsn;
   std::string backup_directory;
+  std::string previous_directory;
+  std::vector<std::string> credential_names;
+  size_t keep_count = 0;
+  RestoreSource source;
   ClusterOptions cluster;
   NodeAddition addition;
   GatewayArguments gateway;
@@ -48,7 +58,10 @@ void add_serve_command(CLI::App& app, Arguments& arguments) {
                   "read-only directory");
   serve->callback([&] {
     check_node_directory_owner(server::load_configuration(arguments.path).data_directory);
-    server::run_server(arguments.path, arguments.creates_cluster, purge_excess_memory);
+    if (server::run_server(arguments.path, arguments.creates_cluster, purge_excess_memory) ==
+        server::kRestartSignal) {
+      throw CLI::RuntimeError(kRestartExitCode);
+    }
   });
 }
 
@@ -63,7 +76,20 @@ void add_setting(ClusterOptions& options, const std::string& assignment) {
   options.settings[std::string(server::get_definition(server::resolve_setting(name)).name)] = value;
 }
 
+// Returns why `name` cannot be a cluster's name, or an empty string.
+std::string validate_cluster_name(const std::string& name) {
+  return RE2::FullMatch(name, R"(\w[\w.-]{0,57})") && !RE2::FullMatch(name, R"(cluster\d+)")
+             ? ""
+             : fmt::format(
+                   "expected up to 58 letters, digits, '_', '.' or '-', other than clusterN, found "
+                   "\"{}\"",
+                   name);
+}
+
 void add_creation_options(CLI::App& command, ClusterOptions& options) {
+  command.add_option("--name", options.name, "A new cluster's name; several get NAME-1 onward")
+      ->type_name("NAME")
+      ->check(validate_cluster_name);
   command.add_option("--base-port", options.base_port, "The first port; each new cluster takes 20")
       ->check(CLI::Range(1, 65535))
       ->capture_default_str();
@@ -205,23 +231,52 @@ void add_membership_commands(CLI::App& cluster, Arguments& arguments) {
   remove->callback([&] { remove_node(arguments.path, arguments.node_name); });
 }
 
+void add_credential_commands(CLI::App& cluster, Arguments& arguments) {
+  CLI::App* reload =
+      add_cluster_command(cluster, arguments, "reload",
+                          "Make the nodes on all hosts read their settings and credentials again");
+  reload->add_option("--cluster", arguments.cluster_name, "Only this cluster")->type_name("NAME");
+  reload->callback([&] { reload_nodes(arguments.path, arguments.cluster_name); });
+
+  CLI::App* rotate = add_cluster_command(cluster, arguments, "rotate",
+                                         "Replace credentials without downtime, in three steps");
+  add_cluster_option(*rotate, arguments.cluster_name);
+  CLI::App* step = rotate->add_option_group("step")->require_option(1);
+  step->add_option("--prepare", arguments.credential_names,
+                   "1. Generate and accept new credentials")
+      ->delimiter(',')
+      ->check(CLI::IsMember(
+          std::vector<std::string>{kPeerSecretName, kPasswordName, kCertificatesName}));
+  const CLI::Option* activate =
+      step->add_flag("--activate")->description("2. Use the new credentials");
+  step->add_flag("--finish")->description("3. Refuse the old credentials");
+  rotate->callback([&arguments, activate] {
+    if (!arguments.credential_names.empty()) {
+      prepare_rotation(arguments.path, arguments.cluster_name, arguments.credential_names);
+    } else if (activate->count() > 0) {
+      activate_rotation(arguments.path, arguments.cluster_name);
+    } else {
+      finish_rotation(arguments.path, arguments.cluster_name);
+    }
+  });
+}
+
 void add_cluster_commands(CLI::App& app, Arguments& arguments) {
   CLI::App& cluster = *app.add_subcommand("cluster", "Manage clusters")->require_subcommand(1);
   add_lifecycle_commands(cluster, arguments);
   add_status_command(cluster, arguments);
   add_leadership_commands(cluster, arguments);
   add_membership_commands(cluster, arguments);
+  add_credential_commands(cluster, arguments);
 }
 
-void add_backup_commands(CLI::App& app, Arguments& arguments) {
-  CLI::App* backup =
-      app.add_subcommand("backup", "Create and restore backups")->require_subcommand(1);
-
-  CLI::App* create = backup->add_subcommand("create", "Copy a consistent state of a node");
+void add_create_command(CLI::App& backup, Arguments& arguments) {
+  CLI::App* create = backup.add_subcommand("create", "Copy a consistent state of a node");
   CLI::App* source = create->add_option_group("source")->require_option(1);
-  source
-      ->add_option("--dsn", arguments.dsn, "A libpq connection string, for a role with REPLICATION")
-      ->type_name("DSN");
+  CLI::Option* dsn = source
+                         ->add_option("--dsn", arguments.dsn,
+                                      "A libpq connection string, for a role with REPLICATION")
+                         ->type_name("DSN");
   source
       ->add_option("--node-directory", arguments.path,
                    "A stopped node, in a cluster without a primary")
@@ -229,28 +284,99 @@ void add_backup_commands(CLI::App& app, Arguments& arguments) {
   create->add_option("--output-directory", arguments.backup_directory, "An empty or new directory")
       ->required()
       ->type_name("DIRECTORY");
+  create
+      ->add_option("--previous-backup", arguments.previous_directory,
+                   "An earlier backup of the same node; only new files are copied")
+      ->check(CLI::ExistingDirectory)
+      ->needs(dsn);
   create->callback([&] {
     if (arguments.path.empty()) {
-      create_backup(arguments.dsn, arguments.backup_directory);
+      create_backup(arguments.dsn, arguments.backup_directory, arguments.previous_directory);
     } else {
       create_offline_backup(arguments.path, arguments.backup_directory);
     }
   });
+}
+
+CLI::Option* add_archive_option(CLI::App& command, RestoreSource& source) {
+  return command
+      .add_option("--archive-directory", "The cluster's wal_archive_directory; may be repeated")
+      ->take_all()
+      ->check(CLI::ExistingDirectory)
+      ->each([&](const std::string& path) { source.archive_directories.emplace_back(path); });
+}
+
+// Returns the option --archive-directory.
+CLI::Option* add_source_options(CLI::App& command, RestoreSource& source) {
+  command.add_option("--backup-directory", "The output of backup create")
+      ->required()
+      ->type_name("DIRECTORY")
+      ->each([&](const std::string& path) { source.backup_directory = path; });
+  return add_archive_option(command, source);
+}
+
+void add_source_and_target_options(CLI::App& command, RestoreSource& source) {
+  CLI::Option* archive = add_source_options(command, source);
+  CLI::Option* time =
+      command.add_option("--target-time", "Omit later commits; a timestamptz, by default in UTC")
+          ->type_name("TIME")
+          ->needs(archive)
+          ->each([&](const std::string& text) {
+            source.target.time =
+                types::parse_datetime(text, types::kTimestamptz, /*zone=*/{}, /*order=*/{});
+          });
+  command.add_option("--target-lsn", "Omit the commits that end after this LSN")
+      ->type_name("LSN")
+      ->needs(archive)
+      ->excludes(time)
+      ->each([&](const std::string& text) {
+        if (source.target.lsn = parse_lsn(text); !source.target.lsn) {
+          throw CLI::ValidationError(
+              fmt::format("expected an LSN such as 16/B374D848, found \"{}\"", text));
+        }
+      });
+}
+
+void add_backup_commands(CLI::App& app, Arguments& arguments) {
+  CLI::App& backup =
+      *app.add_subcommand("backup", "Create and restore backups")->require_subcommand(1);
+  RestoreSource& source = arguments.source;
+  add_create_command(backup, arguments);
+
+  CLI::App* verify =
+      backup.add_subcommand("verify", "Check that a backup and an archive can be restored");
+  add_source_and_target_options(*verify, source);
+  verify->callback([&] { verify_backup(source); });
 
   CLI::App* restore =
-      backup->add_subcommand("restore", "Verify a backup and create a new cluster from it");
-  restore
-      ->add_option("--backup-directory", arguments.backup_directory, "The output of backup create")
-      ->required()
-      ->type_name("DIRECTORY");
+      backup.add_subcommand("restore", "Verify a backup and create a new cluster from it");
+  add_source_and_target_options(*restore, source);
   restore->add_option("--data-directory", arguments.path, "A directory without clusters")
       ->required()
       ->type_name("DIRECTORY");
   add_hosts_option(*restore, arguments.cluster);
   add_creation_options(*restore, arguments.cluster);
   restore->remove_option(restore->get_option("--clusters"));
-  restore->callback(
-      [&] { restore_backup(arguments.backup_directory, arguments.path, arguments.cluster); });
+  restore->callback([&] { restore_backup(source, arguments.path, arguments.cluster); });
+
+  CLI::App* seed = add_cluster_command(backup, arguments, "seed",
+                                       "Fill an empty node from a backup, instead of from a peer");
+  add_source_options(*seed, source);
+  seed->add_option("--node", arguments.node_name, "A stopped node of this machine")
+      ->required()
+      ->type_name("[CLUSTER/]NAME");
+  seed->callback([&] { seed_node(source, arguments.path, arguments.node_name); });
+
+  CLI::App* prune = backup.add_subcommand("prune", "Remove old backups and their archived WAL");
+  prune->add_option("--parent-directory", arguments.path, "Has a subdirectory for each backup")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  prune->add_option("--keep", arguments.keep_count, "The number of backups of each cluster to keep")
+      ->required()
+      ->check(CLI::Range(1, 1'000'000));
+  add_archive_option(*prune, source);
+  prune->callback(
+      [&] { prune_backups(arguments.path, arguments.keep_count, source.archive_directories); });
 }
 
 void add_gateway_command(CLI::App& app, GatewayArguments& arguments) {

@@ -7,6 +7,7 @@
 
 #include "cli/cluster_commands.h"
 #include "cli/cluster_status.h"
+#include "cli/credential_commands.h"
 #include "cli/directory_guards.h"
 #include "cli/node_launcher.h"
 #include "cli/node_process.h"
@@ -80,10 +81,22 @@ void demote_primary(const Path& data_directory, const Nodes& cluster, const Node
   switch_primary(data_directory, successor->get_qualified_name());
 }
 
+<<<<<<< HEAD
 // Returns when the node answers queries, and throws if it exits, a problem blocks it, or the
 // cluster has no primary. Does not start a node that is running. Releases `lock` once the node
 // runs.
 void start_node(const Nodes& cluster, const NodeLayout& node, std::optional<DirectoryLock>& lock) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+// Returns when the node answers queries. Does not start a node that is running.
+void start_node(const NodeLayout& node) {
+=======
+// Returns when the node answers queries. Does not start a node that is running.
+bool has_caught_up(const NodeLayout& node) {
+  return !select_by_role({node}, {"primary", "standby"}).empty();
+}
+
+void start_node(const NodeLayout& node) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   NodeLauncher launcher;
   launcher.launch_nodes({node}, *lock);
   lock.reset();
@@ -91,12 +104,36 @@ void start_node(const Nodes& cluster, const NodeLayout& node, std::optional<Dire
   wait_until(
       [&] {
         launcher.start_stopped_nodes({node});
+<<<<<<< HEAD
         if (select_by_role({node}, {"primary", "standby"}).empty()) {
           wait_for_primary(cluster);
           problem_timer.check_node(fetch_status({node}), node);
           return false;
         }
         return true;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+        return !select_by_role({node}, {"primary", "standby"}).empty();
+=======
+        return has_caught_up(node);
+      },
+      node.get_qualified_name() + " to catch up");
+}
+
+void restart_node(const NodeLayout& node) {
+  if (!try_restart_service(node)) {
+    stop_node_processes({node});
+    return start_node(node);
+  }
+  const std::optional<pid_t> pid = find_node_process(node);
+  wait_until(
+      [&] {
+        if (!pid || find_node_process(node) != pid) {
+          throw Error(sql_state::kCannotConnectNow, "{} exited during startup",
+                      node.get_qualified_name())
+              .with_hint("See the unit's journal.");
+        }
+        return has_caught_up(node);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       },
       node.get_qualified_name() + " to catch up");
 }
@@ -340,6 +377,7 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
   if (!std::filesystem::exists(node.configuration_path)) {
     cluster.push_back(node);
   }
+  add_host_to_certificates(node);
   node::write_initialization_marker(node::get_initialization_marker_path(node.configuration_path));
   save_members(cluster, fetch_members(primary));
   if (!addition.host.empty()) {
@@ -393,6 +431,7 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
     const SqlConnection lock_holder = reserve_standby(
         data_directory, cluster, node,
         [&](SqlConnection& primary) { check_redundancy(cluster, node, fetch_members(primary)); });
+<<<<<<< HEAD
     std::optional<DirectoryLock> lock(std::in_place, data_directory);
     if (!find_node_process(node)) {
       throw Error(sql_state::kObjectNotInPrerequisiteState, "{} has stopped meanwhile",
@@ -402,6 +441,12 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
     update_start_settings(all_nodes, select_one_node(data_directory, node.get_qualified_name()));
     stop_node_processes({node});
     start_node(cluster, node, lock);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    stop_node_processes({node});
+    start_node(node);
+=======
+    restart_node(node);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     fmt::print("{} has restarted.\n", node.get_qualified_name());
     std::fflush(stdout);
   }

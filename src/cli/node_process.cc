@@ -8,17 +8,21 @@
 
 #include <array>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
+#include "cli/polling.h"
 #include "common/clock.h"
 #include "common/error.h"
 #include "node/directory.h"
 #include "runtime/socket.h"
+#include "server/run_server.h"
 
 namespace walshift::cli {
 namespace {
 
 constexpr Duration kStopTimeout = 15s;
+constexpr Duration kServiceRestartTimeout = 60s;
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kPollInterval = 10ms;
 constexpr uint64_t kLogTailSize = 600;
@@ -28,6 +32,16 @@ std::string read_log_tail(const NodeLayout& node) {
   std::string tail(std::min(log.get_size(), kLogTailSize), '\0');
   log.read_at(log.get_size() - tail.size(), tail.data(), tail.size());
   return tail.size() < kLogTailSize ? tail : tail.substr(tail.find('\n') + 1);
+}
+
+bool is_started_by_systemd(pid_t pid) {
+  std::ifstream environment(fmt::format("/proc/{}/environ", pid));
+  for (std::string variable; std::getline(environment, variable, '\0');) {
+    if (variable == fmt::format("SYSTEMD_EXEC_PID={}", pid)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 // Returns whether any node was running.
@@ -129,6 +143,23 @@ void check_node_process(const NodeLayout& node, pid_t pid) {
         .with_detail(
             fmt::format("{} ends with:\n{}", node.get_log_path().native(), read_log_tail(node)));
   }
+}
+
+bool try_restart_service(const NodeLayout& node) {
+  const std::optional<pid_t> pid = find_node_process(node);
+  if (!pid || !is_started_by_systemd(*pid)) {
+    return false;
+  }
+  // This signal kills a node of 0.1.0, which systemd also restarts.
+  signal_nodes({node}, server::kRestartSignal);
+  if (!wait_until([&] { return find_node_process(node).value_or(*pid) != *pid; },
+                  "systemd to start " + node.get_qualified_name(),
+                  make_deadline(kServiceRestartTimeout))) {
+    throw Error(sql_state::kCannotConnectNow, "systemd did not restart {} within {} s",
+                node.get_qualified_name(), kServiceRestartTimeout / 1s)
+        .with_hint("See the unit's journal. The unit needs Restart=on-failure.");
+  }
+  return true;
 }
 
 void stop_node_processes(const std::vector<NodeLayout>& nodes) {

@@ -28,6 +28,10 @@ pid_t start_node_process(const NodeLayout& node);
 // Throws, with the end of the node's log, if the child process `pid` has exited.
 void check_node_process(const NodeLayout& node, pid_t pid);
 
+// Returns false unless the node is the main process of a systemd service. Otherwise stops it and
+// waits until systemd has started it again.
+bool try_restart_service(const NodeLayout& node);
+
 // Sends SIGTERM, and SIGKILL to the nodes that outlast a timeout. Returns when all have exited.
 void stop_node_processes(const std::vector<NodeLayout>& nodes);
 

@@ -2,12 +2,19 @@
 
 #include <map>
 
+#include "archive/recovery_target.h"
 #include "catalog/change.h"
+#include "catalog/statistics.h"
 #include "consensus/membership.h"
 #include "node/directory.h"
 #include "slot/command.h"
 #include "transaction/record/commit_record.h"
+<<<<<<< HEAD
 #include "wal/segment.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "transaction/record/first_publications.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "wal/verifier.h"
 
 namespace walshift::cli {
@@ -31,7 +38,9 @@ std::string describe_transaction(std::string_view payload, bool is_rich) {
     using enum transaction::EntryType;
     if (entry->type == kCatalogChange || entry->type == kFirstPublications ||
         entry->type == kLaterPublications) {
-      ByteReader changes(entry->value);
+      ByteReader changes(entry->type == kFirstPublications
+                             ? transaction::decode_first_publications(entry->value).encoded_changes
+                             : entry->value);
       catalog::decode_changes(changes);
     } else if (entry->type == kWritePublications) {
       ByteReader changes(transaction::decode_write_publications(entry->value).encoded_changes);
@@ -64,12 +73,18 @@ std::string describe_known_payload(const wal::Record& record) {
     case wal::RecordType::kRichTransaction:
     case wal::RecordType::kSequence:
       return describe_transaction(record.payload, record.type == wal::RecordType::kRichTransaction);
+    case wal::RecordType::kStatistics: {
+      const catalog::TableStatistics statistics = catalog::decode_statistics(record.payload);
+      return fmt::format("storage={} rows={}", statistics.storage_id, statistics.row_count);
+    }
     case wal::RecordType::kStatus:
       return wal::decode_status(record.payload) ? "on" : "off";
     case wal::RecordType::kMembership:
       return consensus::format_membership(consensus::decode_membership(record.payload));
     case wal::RecordType::kClusterVersion:
       return fmt::format("version={}", wal::decode_cluster_version(record.payload));
+    case wal::RecordType::kTime:
+      return archive::format_time(wal::decode_time(record.payload));
     case wal::RecordType::kSlot:
       return slot::describe_command(slot::decode_command(record.payload));
     case wal::RecordType::kLeanBegin:

@@ -21,6 +21,7 @@ struct Since {
 
 inline constexpr Since kSinceVersion2{kFormatVersion2};
 inline constexpr Since kSinceVersion3{kFormatVersion3};
+inline constexpr Since kSinceVersion4{kFormatVersion4};
 
 // These markers describe the untagged layout of version 1. New fields need none.
 namespace version_1 {

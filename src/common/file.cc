@@ -108,8 +108,16 @@ void File::sync() { check_sync_result(::fdatasync(descriptor_), path_); }
 
 void File::sync_and_evict() {
   sync();
-  ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED);
+  evict_cached_pages();
 }
+
+void File::sync_or_throw() {
+  if (::fsync(descriptor_) != 0) {
+    throw_errno("sync");
+  }
+}
+
+void File::evict_cached_pages() const { ::posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
 void File::start_writeback(uint64_t offset, uint64_t size) {
   if (::sync_file_range(descriptor_, static_cast<off_t>(offset), static_cast<off_t>(size),

@@ -36,6 +36,13 @@ class File {
   // cache outlives a process that ended before a sync, and keeps the pages of a failed one.
   void sync_and_evict();
 
+  // Like sync, also for a directory, but throws 53100 or 58030. For a file that the caller can
+  // write again from the start.
+  void sync_or_throw();
+
+  // Drops the file's clean pages from the page cache.
+  void evict_cached_pages() const;
+
   // Starts writing a range to the disk, and does not wait for it.
   void start_writeback(uint64_t offset, uint64_t size);
 

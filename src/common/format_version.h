@@ -10,7 +10,8 @@ using FormatVersion = uint32_t;
 
 inline constexpr FormatVersion kFormatVersion1 = 1;  // Walshift 0.1
 inline constexpr FormatVersion kFormatVersion2 = 2;  // Walshift 0.2
-inline constexpr FormatVersion kFormatVersion3 = 3;
-inline constexpr FormatVersion kNewestFormatVersion = kFormatVersion3;
+inline constexpr FormatVersion kFormatVersion3 = 3;  // Walshift 0.3
+inline constexpr FormatVersion kFormatVersion4 = 4;
+inline constexpr FormatVersion kNewestFormatVersion = kFormatVersion4;
 
 }  // namespace walshift

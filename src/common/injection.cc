@@ -3,10 +3,10 @@
 #include <csignal>
 #include <cstdlib>
 #include <map>
-#include <mutex>
 #include <string>
 
 #include "common/log.h"
+#include "common/mutex.h"
 
 namespace walshift::injection {
 namespace {
@@ -16,6 +16,7 @@ struct Point {
   uint64_t hit_count = 0;
 };
 
+<<<<<<< HEAD
 using PointMap = std::map<std::string, Point, std::less<>>;
 
 PointMap make_initial_points() {
@@ -25,27 +26,34 @@ PointMap make_initial_points() {
 
 std::mutex points_mutex;
 PointMap points = make_initial_points();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+std::mutex points_mutex;
+std::map<std::string, Point, std::less<>> points;
+=======
+Mutex points_mutex;
+std::map<std::string, Point, std::less<>> points GUARDED_BY(points_mutex);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 }  // namespace
 
 void attach_point(std::string_view name, Action action) {
-  const std::lock_guard lock(points_mutex);
+  const LockGuard lock(points_mutex);
   points[std::string(name)] = {.action = action};
 }
 
 void detach_point(std::string_view name) {
-  const std::lock_guard lock(points_mutex);
+  const LockGuard lock(points_mutex);
   points[std::string(name)].action = Action::kCount;
 }
 
 uint64_t get_hit_count(std::string_view name) {
-  const std::lock_guard lock(points_mutex);
+  const LockGuard lock(points_mutex);
   const auto entry = points.find(name);
   return entry == points.end() ? 0 : entry->second.hit_count;
 }
 
 bool internal::evaluate_point(std::string_view name, bool is_new_hit) {
-  const std::lock_guard lock(points_mutex);
+  const LockGuard lock(points_mutex);
   const auto entry = points.find(name);
   if (entry == points.end()) {
     return false;

@@ -113,18 +113,34 @@ bool Consensus::are_own_links_lossy() const {
          });
 }
 
+<<<<<<< HEAD
 void Consensus::begin_transfer_if_needed(TimePoint now) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+void Consensus::begin_transfer_if_needed(TimePoint now) {
+=======
+void Consensus::update_degradation(TimePoint now) {
+  using enum Degradation;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   const bool is_disk_stalled = environment_.get_disk_wait_start() < now - get_stall_timeout();
   update_replay_stall(is_disk_stalled, now);
   update_read_stall(now);
   compare_syncs(now);
+<<<<<<< HEAD
   update_takeover_delay();
   const bool is_takeover_slow = takeover_delay_ >= configuration_.election_timeout;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  lossy_link_duration_ =
+      are_own_links_lossy() ? lossy_link_duration_ + configuration_.heartbeat_interval : 0s;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   const bool is_read_stalled = read_stall_duration_ >= configuration_.election_timeout;
   // Commits continue on the standbys' disks, but an election that needs this node's vote would wait
   // for its disk.
   const bool has_sync_fault = (is_disk_stalled || are_syncs_slow_) && can_standbys_elect(now);
+  const bool must_resign = declines_leadership_ || !membership_.has_voter(configuration_.node_id);
+  const bool are_links_lossy = lossy_link_duration_ >= configuration_.election_timeout;
   is_disk_degraded_ = is_read_stalled || has_sync_fault;
+<<<<<<< HEAD
   was_elected_with_full_disk_ &= environment_.is_disk_full();
   lossy_link_duration_ =
       are_own_links_lossy() ? lossy_link_duration_ + configuration_.heartbeat_interval : 0s;
@@ -142,7 +158,45 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
   if (stall_cause_.empty() && !declines_leadership_ &&
       membership_.has_voter(configuration_.node_id)) {
     return;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  stall_cause_ = is_read_stalled      ? "a read of the row store has stalled"
+                 : is_replay_stalled_ ? "WAL replay has stalled"
+                 : !has_sync_fault    ? ""
+                 : is_disk_stalled    ? "a write to the WAL has stalled"
+                                      : "syncs of the WAL are slower than on the standbys";
+  if (stall_cause_.empty() && !declines_leadership_ &&
+      membership_.has_voter(configuration_.node_id)) {
+    return;
+=======
+  degradation_ = is_replay_stalled_              ? kReplayStall
+                 : must_resign                   ? kResignation
+                 : is_read_stalled               ? kReadStall
+                 : has_sync_fault                ? (is_disk_stalled ? kWriteStall : kSlowSyncs)
+                 : are_links_lossy               ? kLossyLinks
+                 : now < cold_transfer_deadline_ ? kColdCaches
+                                                 : kNone;
+}
+
+std::string_view Consensus::get_stall_cause() const {
+  switch (degradation_) {
+    case Degradation::kNone:
+    case Degradation::kResignation:
+      return "";
+    case Degradation::kReplayStall:
+      return "WAL replay has stalled";
+    case Degradation::kReadStall:
+      return "a read of the row store has stalled";
+    case Degradation::kWriteStall:
+      return "a write to the WAL has stalled";
+    case Degradation::kSlowSyncs:
+      return "syncs of the WAL are slower than on the standbys";
+    case Degradation::kLossyLinks:
+      return "the links to the standbys lose packets";
+    case Degradation::kColdCaches:
+      return "the caches lack the working set";
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
+<<<<<<< HEAD
   // Such a primary cannot serve at all, so any successor that is ahead is better.
   const bool must_resign =
       is_replay_stalled_ || declines_leadership_ || !membership_.has_voter(configuration_.node_id);
@@ -170,8 +224,60 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
   NodeId successor_id = kNoNode;
   for (const Member& member : membership_.members) {
     const MemberState& peer = get_member(member.id);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  // Such a primary cannot serve at all, so any successor that is ahead is better.
+  const bool must_resign =
+      is_replay_stalled_ || declines_leadership_ || !membership_.has_voter(configuration_.node_id);
+  const auto has_better_disk = [&](const MemberState::Progress& progress) {
+    return !progress.acknowledgment.has_slow_reads &&
+           (is_read_stalled   ? progress.late_sync_at < now - get_stall_timeout()
+            : is_disk_stalled ? progress.acknowledgment.flush_position.lsn > sync_sample_.flush_lsn
+                              : progress.sync_advantage == get_stall_timeout());
+  };
+  // A standby's replay may have stalled a little later, so after a replay stall the one that has
+  // applied the most is chosen.
+  Lsn required_applied_lsn = is_replay_stalled_ ? replay_progress_.applied_lsn + 1 : kInvalidLsn;
+  NodeId successor_id = kNoNode;
+  for (const Member& member : membership_.members) {
+    const MemberState& peer = get_member(member.id);
+=======
+}
+
+bool Consensus::is_better_primary(const MemberState::Progress& progress, TimePoint now) const {
+  const Acknowledgment& report = progress.acknowledgment;
+  switch (degradation_) {
+    case Degradation::kNone:
+      return false;
+    case Degradation::kReplayStall:
+      return report.applied_lsn > replay_progress_.applied_lsn;
+    case Degradation::kResignation:
+      return true;
+    case Degradation::kReadStall:
+      return !report.has_slow_reads && progress.late_sync_at < now - get_stall_timeout();
+    case Degradation::kWriteStall:
+      return !report.has_slow_reads && report.flush_position.lsn > sync_sample_.flush_lsn;
+    case Degradation::kSlowSyncs:
+      return !report.has_slow_reads && progress.sync_advantage == get_stall_timeout();
+    case Degradation::kLossyLinks:
+      return !report.has_slow_reads && report.has_lossless_links && !report.has_cold_caches;
+    case Degradation::kColdCaches:
+      return !report.has_slow_reads && !report.has_cold_caches;
+  }
+}
+
+NodeId Consensus::choose_successor(TimePoint now) const {
+  // A standby's replay may have stalled a little later, so the one that has applied the most wins.
+  const auto get_rank = [&](const MemberState& peer) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     const Acknowledgment& report = peer.progress.acknowledgment;
+    return std::pair(is_replay_stalled_ ? report.applied_lsn : kInvalidLsn,
+                     !report.has_cold_caches);
+  };
+  const MemberState* successor = nullptr;
+  for (const Member& member : membership_.members) {
+    const MemberState& peer = members_.at(member.id);
     if (membership_.has_voter(peer.id) && peer.is_responsive_voter(now - get_lease_duration()) &&
+<<<<<<< HEAD
         !peer.progress.is_lagging && (must_resign || is_better_primary(peer)) &&
         report.applied_lsn >= required_applied_lsn) {
       // A standby with a full disk is the last choice.
@@ -181,10 +287,35 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
         successor_id = peer.id;
         required_applied_lsn = report.applied_lsn + (is_replay_stalled_ ? 1 : kReplayLagMargin);
       }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+        !peer.progress.is_lagging && (must_resign || has_better_disk(peer.progress)) &&
+        report.applied_lsn >= required_applied_lsn) {
+      successor_id = peer.id;
+      required_applied_lsn = is_replay_stalled_ ? report.applied_lsn + 1 : kMaxLsn;
+=======
+        !peer.progress.is_lagging && is_better_primary(peer.progress, now) &&
+        (successor == nullptr || get_rank(peer) > get_rank(*successor))) {
+      successor = &peer;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
   }
+<<<<<<< HEAD
   if (successor_id != kNoNode) {
     const bool can_transactions_finish = !is_read_stalled && !is_takeover_slow && !must_resign;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if (successor_id != kNoNode) {
+    const bool can_transactions_finish = has_sync_fault && !is_read_stalled && !must_resign;
+=======
+  return successor == nullptr ? kNoNode : successor->id;
+}
+
+void Consensus::begin_transfer_if_needed(TimePoint now) {
+  if (const NodeId successor_id = choose_successor(now); successor_id != kNoNode) {
+    // With cold caches, transactions queue for the disk for longer than prepare_transfer holds
+    // them.
+    const bool can_transactions_finish =
+        degradation_ > Degradation::kReadStall && degradation_ != Degradation::kColdCaches;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     begin_transfer(successor_id, now, can_transactions_finish);
   }
 }

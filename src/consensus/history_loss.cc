@@ -56,12 +56,12 @@ void Consensus::become_forced_primary(TimePoint now) {
   save_state();
   is_forced_primary_ = true;
   election_cause_ = "forced by an operator";
-  forget_lost_commits(environment_.get_insert_position().lsn);
+  clamp_durable_lsns(environment_.get_insert_position().lsn);
   become_primary(now);
 }
 
 // Only a forced primary can lack WAL that was committed.
-void Consensus::forget_lost_commits(Lsn primary_end_lsn) {
+void Consensus::clamp_durable_lsns(Lsn primary_end_lsn) {
   for (auto& [id, member] : members_) {
     member.durable_lsn = std::min(member.durable_lsn, primary_end_lsn);
     member.highest_durable_lsn = std::min(member.highest_durable_lsn, primary_end_lsn);

@@ -64,6 +64,7 @@ void Consensus::run_primary_timer(TimePoint now) {
   for (const Member& member : membership_.members) {
     update_lag(get_member(member.id).progress, now);
   }
+  update_degradation(now);
   begin_transfer_if_needed(now);
   send_heartbeats(now);
   continue_transfer(now);
@@ -118,6 +119,9 @@ void Consensus::process_message(MemberState& sender, const Acknowledgment& ackno
   // A recovering peer counts here: it needs this primary in order to become a voter.
   sender.progress.acknowledged_at = now;
   evaluate_quorum(now);
+  if (degradation_ == Degradation::kColdCaches) {
+    begin_transfer_if_needed(now);  // By the next heartbeat, sessions would wait for this disk.
+  }
   continue_transfer(now);
 }
 

@@ -2,9 +2,13 @@
 
 #include <algorithm>
 
+#include "decoding/change_values.h"
 #include "decoding/output_plugin.h"
 #include "runtime/task.h"
+#include "transaction/keys.h"
 #include "transaction/record/chunk_reader.h"
+#include "transaction/record/first_publications.h"
+#include "transaction/subscription_keys.h"
 #include "types/row_codec.h"
 
 namespace walshift::decoding {
@@ -12,6 +16,9 @@ namespace {
 
 using transaction::Entry;
 using transaction::EntryType;
+
+// A small record can refer to gigabytes of external values, so a step ends after this many bytes.
+constexpr size_t kMaxStepValueSize = size_t{256} << 10;
 
 class DiscardingSink final : public MessageSink {
   void write_message(Lsn, Xid, std::string_view, bool) override {}
@@ -52,7 +59,7 @@ class Decoder::Implementation {
   const OutputPlugin& get_plugin() const { return *plugin_; }
   const StreamState& get_state() const { return state_; }
 
-  bool is_inside_transaction() const { return chunk_reader_.has_value(); }
+  bool is_inside_transaction() const { return chunk_reader_ || remaining_entries_; }
 
   void decode_transaction(const wal::Record& record) {
     // An interrupt must not end the stream inside a transaction.
@@ -63,6 +70,9 @@ class Decoder::Implementation {
                             entry && (entry->type == EntryType::kFirstPublications ||
                                       entry->type == EntryType::kWritePublications))) {
       dry_run_->decode_transaction(record);
+      while (dry_run_->is_inside_transaction()) {
+        dry_run_->continue_transaction();
+      }
     }
     state_.change_lsn = record.start_lsn + 1;
     if (entry && entry->type == EntryType::kMessage) {
@@ -77,13 +87,9 @@ class Decoder::Implementation {
       return;
     }
     plugin_->begin_transaction();
-    // Every entry takes at least one byte, so with the record header, change_lsn + 1 stays below
-    // the commit LSN. Some clients confirm that position after each message.
-    for (; entry; entry = reader.read_entry(), ++state_.change_lsn) {
-      decode_entry(*entry);
-      runtime::yield_if_due();
+    if (!decode_entries(entry, reader)) {
+      save_remaining_entries(reader);
     }
-    commit_transaction();
   }
 
   void begin_chunked_transaction(const wal::Record& record) {
@@ -100,12 +106,20 @@ class Decoder::Implementation {
     plugin_->begin_transaction();
   }
 
-  // Decodes one chunk.
+  // Decodes at most one chunk.
   void continue_transaction() {
     const runtime::InterruptDeferral deferral;
+    if (remaining_entries_) {
+      if (decode_entries(remaining_entries_->read_entry(), *remaining_entries_)) {
+        remaining_entries_.reset();
+        std::string().swap(remaining_payload_);
+      }
+      return;
+    }
     if (dry_run_ && dry_run_->is_inside_transaction()) {
       return dry_run_->continue_transaction();
     }
+    values_->reset_read_size();
     do {
       const std::optional<Entry> entry = chunk_reader_->read_entry();
       if (!entry) {
@@ -116,14 +130,14 @@ class Decoder::Implementation {
       state_.change_lsn = chunk_reader_->get_entry_lsn();
       decode_entry(*entry);
       runtime::yield_if_due();
-    } while (!chunk_reader_->is_at_record_end());
+    } while (!chunk_reader_->is_at_record_end() && !is_step_complete());
   }
 
   void release_memory() {
     old_row_.clear();
     new_row_.clear();
     plugin_->release_memory();
-    if (chunk_reader_) {
+    if (chunk_reader_ && chunk_reader_->is_at_record_end()) {
       chunk_reader_->release_memory();
     }
     if (dry_run_) {
@@ -136,6 +150,13 @@ class Decoder::Implementation {
   bool prepare_transaction(const wal::Record& record, const transaction::CommitHeader& header,
                            bool has_publications) {
     uses_recorded_publications_ = false;
+<<<<<<< HEAD
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    uses_recorded_publications_ = has_publications && state_.environment.is_cluster_slot;
+    state_.is_output_reusable = !has_publications;  // Else it depends on the slot's scope.
+=======
+    omits_changes_ = false;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     state_.commit_catalog = nullptr;
     state_.is_output_reusable = !has_publications;  // Else it depends on the slot.
     state_.dependencies.described_table_oids.clear();
@@ -150,6 +171,40 @@ class Decoder::Implementation {
     }
     return dry_run_ &&
            plugin_->can_filter_fail(final_catalog != state_.catalog || has_publications);
+<<<<<<< HEAD
+||||||| f3cb858 (Restore the tree of 0.2.0)
+           plugin_->can_filter_fail(final_catalog != state_.catalog || uses_recorded_publications_);
+=======
+  }
+
+  bool is_step_complete() const { return values_->get_read_size() >= kMaxStepValueSize; }
+
+  // Decodes `entry` and the rest of `reader`, and commits. Returns false if the step ends earlier.
+  bool decode_entries(std::optional<Entry> entry, transaction::CommitRecordReader& reader) {
+    values_->reset_read_size();
+    for (; entry; entry = reader.read_entry()) {
+      decode_entry(*entry);
+      // Every entry takes at least one byte, so with the record header, change_lsn + 1 stays below
+      // the commit LSN. Some clients confirm that position after each message.
+      ++state_.change_lsn;
+      runtime::yield_if_due();
+      if (is_step_complete() && !reader.is_at_end()) [[unlikely]] {
+        return false;
+      }
+    }
+    commit_transaction();
+    return true;
+  }
+
+  void save_remaining_entries(transaction::CommitRecordReader& reader) {
+    while (std::optional<Entry> entry = reader.read_entry()) {
+      // The entry of an external value only takes up a change LSN.
+      transaction::encode_entry(entry->type == EntryType::kPutValue ? Entry{entry->type} : *entry,
+                                remaining_payload_);
+    }
+    remaining_entries_.emplace(remaining_payload_, false);
+    state_.is_output_reusable = false;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   void commit_transaction() {
@@ -166,6 +221,7 @@ class Decoder::Implementation {
     }
   }
 
+<<<<<<< HEAD
   // The snapshot of a slot lacks the rows of open transactions, so a consumer that copies a newly
   // published table from it needs them from a stream, which can be that of an older slot.
   void select_publications(const transaction::WritePublications& publications) {
@@ -178,6 +234,21 @@ class Decoder::Implementation {
       state_.commit_catalog = state_.catalog;
     }
     replace_publications(publications.encoded_changes);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  // A slot creation does not wait for open transactions, so its snapshot lacks their rows. A
+  // consumer that copies a newly published table from that snapshot needs them from a stream.
+  void select_publications(const transaction::FirstPublications& first) {
+    if (state_.environment.slot_creation_lsn > first.write_lsn) {
+      return;
+    }
+    uses_recorded_publications_ = true;
+    // Writers do not learn of the creation of a local slot.
+    if (first.has_later_slot || !state_.environment.is_cluster_slot) {
+      state_.commit_catalog = state_.catalog;
+    }
+    replace_publications(first.encoded_changes);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   void change_catalog(std::string_view encoded) {
@@ -202,17 +273,34 @@ class Decoder::Implementation {
   void decode_entry(const Entry& entry) {
     switch (entry.type) {
       case EntryType::kPut:
+        omits_changes_ |= state_.is_local_only && transaction::is_origin_key(entry.key);
+        return;
       case EntryType::kPatch:
       case EntryType::kErase:
       case EntryType::kSessionTag:
+      case EntryType::kPutValue:
+      case EntryType::kRetireValue:
         return;
       case EntryType::kCatalogChange:
         return change_catalog(entry.value);
+<<<<<<< HEAD
       case EntryType::kWritePublications:
         return select_publications(transaction::decode_write_publications(entry.value));
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      case EntryType::kCatalogChange: {
+        ByteReader reader(entry.value);
+        return set_catalog(state_.catalog->apply_changes(catalog::decode_changes(reader)));
+      }
+=======
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       case EntryType::kFirstPublications:
+<<<<<<< HEAD
         uses_recorded_publications_ = state_.environment.is_cluster_slot;
         [[fallthrough]];
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+        return select_publications(transaction::decode_first_publications(entry.value));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       case EntryType::kLaterPublications:
         if (uses_recorded_publications_) {
           replace_publications(entry.value);
@@ -226,30 +314,40 @@ class Decoder::Implementation {
       case EntryType::kDelete:
         return decode_row_change(ChangeKind::kDelete, entry);
       case EntryType::kTruncate:
-        return plugin_->write_truncation(transaction::decode_truncation(entry.value));
+        if (!omits_changes_) {
+          plugin_->write_truncation(transaction::decode_truncation(entry.value));
+        }
+        return;
       case EntryType::kMessage:
         return plugin_->write_logical_message(transaction::decode_message(entry.value));
     }
   }
 
   void decode_row_change(ChangeKind kind, const Entry& entry) {
+    if (omits_changes_) {
+      return;
+    }
     const catalog::Table* table = state_.catalog->find_table(entry.table_oid);
     if (table == nullptr) {
       throw Error(sql_state::kDataCorrupted, "change at {} references unknown table OID {}",
                   format_lsn(state_.change_lsn), entry.table_oid);
     }
     RowChange change{kind, *table};
+    bool has_external_values = false;
     if (kind != ChangeKind::kInsert) {
-      table->decode_row(entry.old_row, old_row_);
+      has_external_values = table->decode_row(entry.old_row, old_row_);
       change.old_row = &old_row_;
     }
     if (entry.type == EntryType::kUpdate) {
       new_row_ = old_row_;
-      types::decode_row(entry.value, new_row_);
+      has_external_values |= types::decode_row(entry.value, new_row_);
       change.new_row = &new_row_;
     } else if (kind != ChangeKind::kDelete) {
-      table->decode_row(entry.value, new_row_);
+      has_external_values |= table->decode_row(entry.value, new_row_);
       change.new_row = &new_row_;
+    }
+    if (has_external_values) [[unlikely]] {
+      values_->bind_values(change, transaction::get_storage_id(entry.key));
     }
     plugin_->write_row_change(change);
   }
@@ -260,8 +358,13 @@ class Decoder::Implementation {
   const std::unique_ptr<OutputPlugin> plugin_;
   types::Row old_row_;
   types::Row new_row_;
+  const std::shared_ptr<ChangeValues> values_ = std::make_shared<ChangeValues>(state_.environment);
   std::optional<transaction::ChunkReader> chunk_reader_;
+  // The part of a single record that is left for continue_transaction.
+  std::string remaining_payload_;
+  std::optional<transaction::CommitRecordReader> remaining_entries_;
   bool uses_recorded_publications_ = false;  // In the current transaction.
+  bool omits_changes_ = false;               // Of the current transaction.
 
   // A stream must not end inside a transaction, so a second decoder first evaluates the row
   // filters and column lists.

@@ -21,6 +21,7 @@ struct Settings {
   std::vector<std::string> publication_names;
   bool is_binary = false;
   bool includes_messages = false;
+  bool is_local_only = false;
 };
 
 void check_protocol_version(int version, int required_version) {
@@ -69,8 +70,8 @@ Settings parse_settings(const PluginOptions& options) {
         throw_unsupported("two-phase decoding");
       }
     } else if (option.name == "origin") {
-      // No transaction has a replication origin, so both values select everything.
-      if (!absl::EqualsIgnoreCase(value, "any") && !absl::EqualsIgnoreCase(value, "none")) {
+      settings.is_local_only = absl::EqualsIgnoreCase(value, "none");
+      if (!settings.is_local_only && !absl::EqualsIgnoreCase(value, "any")) {
         throw_invalid_option(option);
       }
     } else {
@@ -89,7 +90,9 @@ Settings parse_settings(const PluginOptions& options) {
 class PgoutputPlugin final : public OutputPlugin {
  public:
   PgoutputPlugin(StreamState& state, const PluginOptions& options)
-      : OutputPlugin(state), settings_(parse_settings(options)) {}
+      : OutputPlugin(state), settings_(parse_settings(options)) {
+    state.is_local_only = settings_.is_local_only;
+  }
 
   bool has_binary_output() const override { return true; }
 
@@ -115,9 +118,16 @@ class PgoutputPlugin final : public OutputPlugin {
                 .with_hint("Create the publication if it does not exist."));
       }
     }
+<<<<<<< HEAD
     can_filter_fail_ =
         can_publications_fail(publications_) || can_publications_fail(commit_publications_);
     erase_unpublished_descriptions();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    can_filter_fail_ = can_publications_fail(publications_, *state_.catalog);
+=======
+    can_filter_fail_ = can_publications_fail(publications_, *state_.catalog) ||
+                       can_publications_fail(commit_publications_, *state_.catalog);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   bool is_table_described(Oid table_oid) const override {
@@ -256,7 +266,14 @@ class PgoutputPlugin final : public OutputPlugin {
                            TableState{{table, publications_, state_},
                                       table.replica_identity == catalog::ReplicaIdentity::kFull})
                   .first;
+<<<<<<< HEAD
       entry->second.filter.add_publications(commit_publications_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+      if (!commit_publications_.empty()) {
+        entry->second.filter.merge({table, commit_publications_, state_});
+      }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
     return entry->second;
   }

@@ -21,8 +21,10 @@ class TestDecodingPlugin final : public OutputPlugin {
         skips_empty_transactions_ = parse_boolean_option(option);
       } else if (option.name == "force-binary") {
         is_binary_ = parse_boolean_option(option);
-      } else if (option.name == "only-local" || option.name == "stream-changes") {
-        // Every transaction in the WAL is local and committed.
+      } else if (option.name == "only-local") {
+        state_.is_local_only = parse_boolean_option(option);
+      } else if (option.name == "stream-changes") {
+        // Every transaction in the WAL is committed.
         parse_boolean_option(option);
       } else if (option.name != "include-rewrites") {
         throw_unknown_option(option);

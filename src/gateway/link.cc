@@ -27,7 +27,7 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
   for (bool is_readable = true;;) {
     task_->check_interrupts(runtime::Interrupts::kFatalOnly);
     const TimePoint now = get_monotonic_time();
-    const bool is_silent = now - input_time >= silence_timeout_.load();
+    const bool is_silent = now - input_time >= idle_timeout_.load();
     // After a pause of this process, input can be waiting although no event has reported it.
     is_readable |= is_silent;
     for (int count = 0; count < kMaxFramesPerRound &&
@@ -48,7 +48,7 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
         now - status_time >= (callbacks.accept_stream ? kBusyStatusInterval : kStatusInterval)) {
       const std::string status = callbacks.make_status();
       runtime::WakeupList wakeups;
-      const std::lock_guard guard(mutex_);
+      const LockGuard guard(mutex_);
       add_frame_unlocked(FrameType::kStatus, 0, status, wakeups);
       status_time = now;
     }
@@ -66,7 +66,7 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
 }
 
 void Link::take_output(std::string& output) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   if (is_closed_) {
     throw Error(sql_state::kConnectionFailure, "the link was closed").mark_fatal();
   }
@@ -88,7 +88,7 @@ void Link::handle_frame(const protocol::Message& frame, const Callbacks& callbac
     return callbacks.handle_status(reader.get_remaining());
   }
   runtime::WakeupList wakeups;
-  std::unique_lock guard(mutex_);
+  UniqueLock guard(mutex_);
   if (type == FrameType::kOpen) {
     if (!callbacks.accept_stream || stream_id != ++last_stream_id_) {
       throw Error(sql_state::kProtocolViolation, "unexpected request to open stream {}", stream_id);
@@ -97,6 +97,7 @@ void Link::handle_frame(const protocol::Message& frame, const Callbacks& callbac
     streams_[stream_id] = stream.get();
     guard.unlock();
     callbacks.accept_stream(std::move(stream));
+<<<<<<< HEAD
   } else if (const auto entry = streams_.find(stream_id); entry == streams_.end()) {
     return;
   } else if (type != FrameType::kProbe) {
@@ -106,6 +107,15 @@ void Link::handle_frame(const protocol::Message& frame, const Callbacks& callbac
     const std::string reply = handle_probe();
     guard.lock();
     add_frame_unlocked(FrameType::kProbeReply, stream_id, reply, wakeups);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  } else if (const auto entry = streams_.find(stream_id); entry != streams_.end()) {
+    entry->second->handle_frame_unlocked(type, reader, wakeups);
+=======
+  } else if (const auto entry = streams_.find(stream_id); entry != streams_.end()) {
+    LinkStream& stream = *entry->second;
+    assume_held(stream.link_->mutex_);  // It is mutex_.
+    stream.handle_frame_unlocked(type, reader, wakeups);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 }
 
@@ -136,7 +146,7 @@ std::shared_ptr<LinkStream> Link::open_stream() {
   std::shared_ptr<LinkStream> stream;
   {
     runtime::WakeupList wakeups;
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     stream = std::make_shared<LinkStream>(shared_from_this(), ++last_stream_id_);
     streams_[last_stream_id_] = stream.get();
     add_frame_unlocked(FrameType::kOpen, last_stream_id_, {}, wakeups);
@@ -152,15 +162,16 @@ void Link::request_status() {
 
 void Link::wake_streams() {
   runtime::WakeupList wakeups;
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   for (const auto& [stream_id, stream] : streams_) {
+    assume_held(stream->link_->mutex_);  // It is mutex_.
     stream->wake_unlocked(wakeups);
   }
 }
 
 void Link::close() {
   {
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     is_closed_ = true;
   }
   wake_streams();

@@ -45,7 +45,7 @@ class Link : public std::enable_shared_from_this<Link> {
   std::shared_ptr<LinkStream> open_stream();
 
   void request_status();
-  void set_silence_timeout(Duration timeout) { silence_timeout_ = timeout; }
+  void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
   void wake_streams();
 
   // Makes all streams lost. Nothing that they write afterward is sent.
@@ -68,22 +68,36 @@ class Link : public std::enable_shared_from_this<Link> {
   };
 
   void add_frame_unlocked(FrameType type, uint64_t stream_id, std::string_view payload,
-                          runtime::WakeupList& wakeups);
+                          runtime::WakeupList& wakeups) REQUIRES(mutex_);
   void handle_frame(const protocol::Message& frame, const Callbacks& callbacks);
   void take_output(std::string& output);
 
   const runtime::Address peer_address_;
   const FormatVersion version_;
   const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
-  std::atomic<Duration> silence_timeout_ = kSilenceTimeout;
+  std::atomic<Duration> idle_timeout_ = kSilenceTimeout;
   std::atomic<bool> is_status_requested_ = true;
 
+<<<<<<< HEAD
   mutable AdaptiveMutex mutex_;  // Guards the members below, and those of the streams.
   bool is_closed_ = false;
   std::string output_;
   std::atomic<bool> is_sending_ = false;  // The connection has output that take_output gave it.
   uint64_t last_stream_id_ = 0;
   absl::flat_hash_map<uint64_t, LinkStream*> streams_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  mutable AdaptiveMutex mutex_;  // Guards the members below, and those of the streams.
+  bool is_closed_ = false;
+  std::string output_;
+  uint64_t last_stream_id_ = 0;
+  absl::flat_hash_map<uint64_t, LinkStream*> streams_;
+=======
+  mutable AdaptiveMutex mutex_;  // Also guards the members of the streams.
+  bool is_closed_ GUARDED_BY(mutex_) = false;
+  std::string output_ GUARDED_BY(mutex_);
+  uint64_t last_stream_id_ GUARDED_BY(mutex_) = 0;
+  absl::flat_hash_map<uint64_t, LinkStream*> streams_ GUARDED_BY(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::gateway

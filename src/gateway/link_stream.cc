@@ -6,12 +6,12 @@ using runtime::WakeupList;
 
 LinkStream::~LinkStream() {
   shut_down();
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   link_->streams_.erase(id_);
 }
 
 void LinkStream::bind_to_current_task() {
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   task_ = runtime::Task::get_current().shared_from_this();
 }
 
@@ -78,13 +78,13 @@ void LinkStream::consume_input_unlocked(size_t size, WakeupList& wakeups) {
 
 void LinkStream::send_frame(Link::FrameType type, std::string_view payload) {
   WakeupList wakeups;
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   link_->add_frame_unlocked(type, id_, payload, wakeups);
 }
 
 LinkStream::Events LinkStream::take_input(std::string& input) {
   WakeupList wakeups;
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   input += input_;
   consume_input_unlocked(input_.size(), wakeups);
   const State state = is_open_unlocked() ? State::kOpen
@@ -117,7 +117,7 @@ std::string LinkStream::take_probe_reply() {
 
 std::optional<size_t> LinkStream::try_read(std::span<char> buffer) {
   WakeupList wakeups;
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   if (input_.empty() && is_open_unlocked()) {
     return std::nullopt;
   }
@@ -140,8 +140,10 @@ size_t LinkStream::read_some(std::span<char> buffer, TimePoint deadline,
 }
 
 bool LinkStream::wait_ready(bool is_write_pending, TimePoint deadline) {
-  std::unique_lock guard(link_->mutex_);
-  const auto is_readable = [this] { return !input_.empty() || !is_open_unlocked(); };
+  UniqueLock guard(link_->mutex_);
+  const auto is_readable = [this]() REQUIRES(link_->mutex_) {
+    return !input_.empty() || !is_open_unlocked();
+  };
   if (!is_readable() && !(is_write_pending && credit_size_ > 0)) {
     guard.unlock();
     runtime::Task::get_current().park(deadline);
@@ -152,7 +154,7 @@ bool LinkStream::wait_ready(bool is_write_pending, TimePoint deadline) {
 
 size_t LinkStream::try_write(std::string_view bytes) {
   WakeupList wakeups;
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   bytes = bytes.substr(0, is_open_unlocked() ? credit_size_ : 0);
   credit_size_ -= bytes.size();
   for (size_t offset = 0; offset < bytes.size(); offset += kMaxFrameDataSize) {
@@ -170,7 +172,7 @@ void LinkStream::wait_for_peer(const std::function<bool()>& condition, TimePoint
   bool is_met = false;
   runtime::Task::get_current().wait_until(
       [&] {
-        const std::lock_guard guard(link_->mutex_);
+        const LockGuard guard(link_->mutex_);
         is_met = condition();
         return is_met || !is_open_unlocked();
       },
@@ -183,23 +185,24 @@ void LinkStream::wait_for_peer(const std::function<bool()>& condition, TimePoint
 }
 
 void LinkStream::wait_writable(TimePoint deadline, runtime::Interrupts interrupts) {
-  wait_for_peer([this] { return credit_size_ > 0 && is_open_unlocked(); }, deadline, interrupts);
+  wait_for_peer([this]() REQUIRES(link_->mutex_) { return credit_size_ > 0 && is_open_unlocked(); },
+                deadline, interrupts);
 }
 
 void LinkStream::wait_for_output(OutputState state) {
   send_frame(Link::FrameType::kDeliveryRequest, std::string(1, static_cast<char>(state)));
-  wait_for_peer([this] { return std::exchange(is_delivered_, false); }, kNoDeadline,
-                runtime::Interrupts::kFatalOnly);
+  wait_for_peer([this]() REQUIRES(link_->mutex_) { return std::exchange(is_delivered_, false); },
+                kNoDeadline, runtime::Interrupts::kFatalOnly);
 }
 
 bool LinkStream::is_closed_by_peer() const {
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   return !is_open_unlocked();
 }
 
 void LinkStream::shut_down() {
   WakeupList wakeups;
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   if (!std::exchange(is_closed_, true)) {
     link_->add_frame_unlocked(Link::FrameType::kClose, id_, {}, wakeups);
     wake_unlocked(wakeups);

@@ -59,11 +59,13 @@ class LinkStream final : public runtime::Transport {
  private:
   friend class Link;
 
-  bool is_open_unlocked() const { return !is_closed_ && !link_->is_closed_; }
+  bool is_open_unlocked() const REQUIRES(link_->mutex_) {
+    return !is_closed_ && !link_->is_closed_;
+  }
   void handle_frame_unlocked(Link::FrameType type, protocol::MessageReader& reader,
-                             runtime::WakeupList& wakeups);
-  void consume_input_unlocked(size_t size, runtime::WakeupList& wakeups);
-  void wake_unlocked(runtime::WakeupList& wakeups) const;
+                             runtime::WakeupList& wakeups) REQUIRES(link_->mutex_);
+  void consume_input_unlocked(size_t size, runtime::WakeupList& wakeups) REQUIRES(link_->mutex_);
+  void wake_unlocked(runtime::WakeupList& wakeups) const REQUIRES(link_->mutex_);
   void send_frame(Link::FrameType type, std::string_view payload);
   // `condition` runs under the link's mutex.
   void wait_for_peer(const std::function<bool()>& condition, TimePoint deadline,
@@ -73,6 +75,7 @@ class LinkStream final : public runtime::Transport {
   const uint64_t id_;
   Duration output_timeout_{};
 
+<<<<<<< HEAD
   // The link's mutex guards these.
   std::shared_ptr<runtime::Task> task_;
   ProbeHandler probe_handler_;
@@ -83,6 +86,25 @@ class LinkStream final : public runtime::Transport {
   std::optional<OutputState> delivery_request_;
   bool is_delivered_ = false;
   bool is_closed_ = false;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  // The link's mutex guards these.
+  std::shared_ptr<runtime::Task> task_;
+  std::string input_;
+  size_t consumed_size_ = 0;  // The input for which the peer has not got its credit back.
+  size_t credit_size_ = kWindowSize;
+  std::optional<OutputState> delivery_request_;
+  bool is_delivered_ = false;
+  bool is_closed_ = false;
+=======
+  std::shared_ptr<runtime::Task> task_ GUARDED_BY(link_->mutex_);
+  std::string input_ GUARDED_BY(link_->mutex_);
+  // The input for which the peer has not got its credit back.
+  size_t consumed_size_ GUARDED_BY(link_->mutex_) = 0;
+  size_t credit_size_ GUARDED_BY(link_->mutex_) = kWindowSize;
+  std::optional<OutputState> delivery_request_ GUARDED_BY(link_->mutex_);
+  bool is_delivered_ GUARDED_BY(link_->mutex_) = false;
+  bool is_closed_ GUARDED_BY(link_->mutex_) = false;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::gateway

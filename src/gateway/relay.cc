@@ -177,6 +177,7 @@ bool Relay::receive_output() {
     record_output();
     return true;
   }
+<<<<<<< HEAD
   const bool was_resuming = is_resuming_;
   std::string& input = filter_.get_input();
   const size_t old_size = input.size();
@@ -193,6 +194,27 @@ bool Relay::receive_output() {
         [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
   } else if (state == LinkStream::State::kClosed) {
     end_session(Error(sql_state::kConnectionFailure, "{}", read_error_cause(input)));
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const auto [state, delivery_request] = stream_->take_input(filter_.get_input());
+  filter_.filter_input(
+      client_.get_output(),
+      [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
+=======
+  const auto [state, delivery_request] = stream_->take_input(filter_.get_input());
+  // The client would take a refused resumption for the failure of a request that may have
+  // committed.
+  const bool hides_error =
+      is_resuming_ && point_.lsn != kInvalidLsn &&
+      filter_.get_input().starts_with(static_cast<char>(protocol::BackendType::kErrorResponse));
+  if (!hides_error) {
+    filter_.filter_input(
+        client_.get_output(),
+        [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
+  } else if (state == LinkStream::State::kClosed) {
+    end_session(Error(sql_state::kTransactionResolutionUnknown,
+                      "the session cannot resume, and the outcome of its last request is unknown")
+                    .with_detail(read_error_cause(filter_.get_input())));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   if (!stream_) {
     return true;

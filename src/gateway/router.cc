@@ -31,7 +31,7 @@ void Router::maintain_links() {
     const uint64_t change_count = change_count_.get_lsn();
     const std::vector<std::string> configured_addresses = options_.list_addresses();
     {
-      const std::lock_guard guard(mutex_);
+      const LockGuard guard(mutex_);
       addresses_ = {configured_addresses.begin(), configured_addresses.end()};
       addresses_.insert(learned_addresses_.begin(), learned_addresses_.end());
       addresses_.insert(standby_addresses_.begin(), standby_addresses_.end());
@@ -60,7 +60,7 @@ void Router::maintain_link(const std::string& address) {
         log_warning("no link to the node at {}: {}", address, error.what());
       }
     }
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     if (!addresses_.contains(address)) {
       connector_addresses_.erase(address);
       return;
@@ -83,7 +83,7 @@ void Router::run_link(const std::string& address) {
   const auto route = std::make_shared<Route>();
   route->link = std::make_shared<Link>(peer, version);
   const absl::Cleanup remove_route = [&] {
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     routes_.erase(address);
     select_primary_unlocked();
   };
@@ -101,8 +101,14 @@ void Router::run_link(const std::string& address) {
 void Router::handle_status(const std::string& address, const std::shared_ptr<Route>& route,
                            const NodeStatus& status) {
   route->applied_lsn = status.applied_lsn;
+<<<<<<< HEAD
   route->is_memory_exhausted = status.is_memory_exhausted;
   const std::lock_guard guard(mutex_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard guard(mutex_);
+=======
+  const LockGuard guard(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (status.system_identifier != system_identifier_) {
     if (system_identifier_ != 0) {
       throw Error(sql_state::kInvalidAuthorizationSpecification,
@@ -139,7 +145,7 @@ void Router::handle_status(const std::string& address, const std::shared_ptr<Rou
 
 void Router::select_primary_unlocked() {
   // Two addresses can lead to the same node.
-  const auto is_primary = [this](const Route& route) {
+  const auto is_primary = [this](const Route& route) REQUIRES(mutex_) {
     return primary_term_ != 0 && route.writable_term == primary_term_;
   };
   if (std::exchange(primary_, nullptr)) {
@@ -153,11 +159,11 @@ void Router::select_primary_unlocked() {
   for (const auto& [address, route] : routes_) {
     if (!primary_ || is_primary(*route)) {
       route->superseded_time = kNoDeadline;
-      route->link->set_silence_timeout(Link::kSilenceTimeout);
+      route->link->set_idle_timeout(Link::kSilenceTimeout);
     } else if (route->superseded_time.load() == kNoDeadline) {
       route->superseded_time = get_monotonic_time();
       // A session with a partial result stays until its link fails.
-      route->link->set_silence_timeout(8 * Link::kStatusInterval);
+      route->link->set_idle_timeout(8 * Link::kStatusInterval);
       route->link->wake_streams();
     }
   }
@@ -165,11 +171,12 @@ void Router::select_primary_unlocked() {
 }
 
 std::shared_ptr<Route> Router::find_primary() const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return primary_;
 }
 
 std::shared_ptr<Route> Router::find_login_route() const {
+<<<<<<< HEAD
   const std::lock_guard guard(mutex_);
   if (primary_ || routes_.empty()) {
     return primary_;
@@ -185,16 +192,26 @@ std::shared_ptr<Route> Router::find_login_route() const {
     }
   }
   return nullptr;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard guard(mutex_);
+  return primary_ || routes_.empty() || !learned_addresses_.empty() ? primary_
+                                                                    : routes_.begin()->second;
+=======
+  const LockGuard guard(mutex_);
+  return primary_ || routes_.empty() || !learned_addresses_.empty() ? primary_
+                                                                    : routes_.begin()->second;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 size_t Router::get_link_count() const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return routes_.size();
 }
 
 void Router::send_cancel_request(const protocol::CancelRequest& request) const {
   std::string packet;
   write_request(packet, request);
+<<<<<<< HEAD
   std::vector<std::shared_ptr<LinkStream>> streams;
   {
     const std::lock_guard guard(mutex_);
@@ -221,6 +238,11 @@ void Router::add_session() {
 
 void Router::request_statuses() const {
   const std::lock_guard guard(mutex_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard guard(mutex_);
+=======
+  const LockGuard guard(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const auto& [address, route] : routes_) {
     route->link->request_status();
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "common/mutex.h"
 #include "gateway/link.h"
 #include "gateway/messages.h"
 #include "protocol/handshake.h"
@@ -76,7 +77,7 @@ class Router {
   [[noreturn]] void run_link(const std::string& address);
   void handle_status(const std::string& address, const std::shared_ptr<Route>& route,
                      const NodeStatus& status);
-  void select_primary_unlocked();
+  void select_primary_unlocked() REQUIRES(mutex_);
 
   runtime::EventLoop& loop_;
   const RouterOptions options_;
@@ -84,6 +85,7 @@ class Router {
   std::atomic<uint64_t> session_count_ = 0;
   runtime::Watermark change_count_;
 
+<<<<<<< HEAD
   mutable std::mutex mutex_;
   std::vector<std::string> learned_addresses_;
   std::set<std::string>
@@ -95,6 +97,26 @@ class Router {
   Term primary_term_ = 0;  // The highest writable term of the current history.
   std::shared_ptr<Route> primary_;
   TimePoint primary_loss_time_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  mutable std::mutex mutex_;
+  std::vector<std::string> learned_addresses_;
+  std::set<std::string> addresses_;
+  std::set<std::string> connector_addresses_;  // Those for which maintain_link is running.
+  std::map<std::string, std::shared_ptr<Route>> routes_;
+  uint64_t system_identifier_ = 0;
+  Term primary_term_ = 0;  // The highest writable term that a node has reported.
+  std::shared_ptr<Route> primary_;
+=======
+  mutable Mutex mutex_;
+  std::vector<std::string> learned_addresses_ GUARDED_BY(mutex_);
+  std::set<std::string> addresses_ GUARDED_BY(mutex_);
+  // Those for which maintain_link is running.
+  std::set<std::string> connector_addresses_ GUARDED_BY(mutex_);
+  std::map<std::string, std::shared_ptr<Route>> routes_ GUARDED_BY(mutex_);
+  uint64_t system_identifier_ GUARDED_BY(mutex_) = 0;
+  Term primary_term_ GUARDED_BY(mutex_) = 0;  // The highest writable term that a node has reported.
+  std::shared_ptr<Route> primary_ GUARDED_BY(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::gateway

@@ -68,7 +68,7 @@ void CacheWarmer::start() {
 void CacheWarmer::stop() {
   loader_.reset();
   server_.reset();
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   has_request_timed_out_ = true;
   promotion_wait_end_ = {};
   state_changed_.notify_all();
@@ -79,7 +79,7 @@ void CacheWarmer::receive_message(NodeId sender_id, std::string_view payload) {
     ByteReader reader(payload, sql_state::kProtocolViolation);
     const auto type = static_cast<MessageType>(reader.read_fixed<uint8_t>());
     const RequestId id{reader.read_fixed<replication::Incarnation>(), reader.read_varint()};
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     if (type == MessageType::kRequest) {
       peer_requests_[sender_id] = id;
     } else if (type == MessageType::kReply &&
@@ -105,11 +105,14 @@ void CacheWarmer::prepare_promotion(TimePoint promotion_deadline) {
   const Duration max_delay = (promotion_deadline - get_monotonic_time()) / 2;
   const TimePoint deadline =
       make_deadline(is_warm_ ? std::min(max_delay, kMaxWarmPromotionDelay) : max_delay);
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   promotion_wait_end_ = std::max(promotion_wait_end_, deadline);
   state_changed_.notify_all();
   state_changed_.wait_until(
-      lock, [&] { return promotion_wait_end_ == TimePoint() || has_request_timed_out_; }, deadline);
+      lock,
+      [&]()
+          REQUIRES(mutex_) { return promotion_wait_end_ == TimePoint() || has_request_timed_out_; },
+      deadline);
 }
 
 NodeId CacheWarmer::find_source() const {
@@ -132,8 +135,8 @@ void CacheWarmer::serve_requests() {
   };
   std::map<NodeId, Recipient> recipients;
   while (true) {
-    std::unique_lock lock(mutex_);
-    state_changed_.wait_until(lock, [&] { return !peer_requests_.empty(); });
+    UniqueLock lock(mutex_);
+    state_changed_.wait_until(lock, [&]() REQUIRES(mutex_) { return !peer_requests_.empty(); });
     const auto requests = std::exchange(peer_requests_, {});
     lock.unlock();
     const ThreadUsage start = get_thread_usage();
@@ -160,7 +163,7 @@ void CacheWarmer::serve_requests() {
 void CacheWarmer::load_summaries() {
   while (true) {
     runtime::check_interrupts();
-    std::unique_lock lock(mutex_);
+    UniqueLock lock(mutex_);
     // A pass that began before the promotion can lack the primary's latest reads.
     const bool is_for_promotion = get_monotonic_time() < promotion_wait_end_;
     lock.unlock();
@@ -193,14 +196,14 @@ std::optional<CacheWarmer::Reply> CacheWarmer::fetch_reply() {
   if (source_id == kNoNode) {
     return std::nullopt;
   }
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   if (!reply_) {  // Otherwise the reply has arrived after its timeout.
     replicator_.send_hot_set_message(
         source_id,
         encode_header(MessageType::kRequest, replicator_.get_incarnation(), request_index_));
   }
   has_request_timed_out_ = !state_changed_.wait_until(
-      lock, [&] { return reply_.has_value(); }, make_deadline(kReplyTimeout));
+      lock, [&]() REQUIRES(mutex_) { return reply_.has_value(); }, make_deadline(kReplyTimeout));
   return std::exchange(reply_, std::nullopt);
 }
 
@@ -217,6 +220,8 @@ void CacheWarmer::load_reply(const Reply& reply) {
     counters_.disk_read_count += end.disk_read_count - start.disk_read_count;
     // The first pass may use a whole core, because a rolling restart waits for it.
     pause_until(compute_resume_time(start, end, is_warm_ ? kIntervalPerCpuTime : 1));
+    loading_duration_ += get_monotonic_time() - start.time;
+    is_first_pass_long_ = loading_duration_ > 1s;
     start = end;
     start.time = get_monotonic_time();
   };
@@ -237,9 +242,10 @@ void CacheWarmer::load_reply(const Reply& reply) {
 }
 
 void CacheWarmer::pause_until(TimePoint deadline) {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   state_changed_.wait_until(
-      lock, [&] { return get_monotonic_time() < promotion_wait_end_; }, deadline);
+      lock, [&]() REQUIRES(mutex_) { return get_monotonic_time() < promotion_wait_end_; },
+      deadline);
 }
 
 }  // namespace walshift::node

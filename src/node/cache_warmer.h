@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <optional>
 
+#include "common/mutex.h"
 #include "replication/replicator.h"
 #include "runtime/wait.h"
 #include "runtime/worker.h"
@@ -35,6 +35,9 @@ class CacheWarmer {
 
   // Returns true while this node loads a primary's working set for the first time.
   bool is_warming() const;
+
+  // Returns true if that first pass has taken over a second and has not ended. Lock-free.
+  bool is_cold() const { return is_first_pass_long_ && !is_warm_; }
 
   // Suspends the budget, and blocks the calling task until a new pass has ended. Returns
   // earlier if no primary answers, and well before `promotion_deadline`.
@@ -74,14 +77,16 @@ class CacheWarmer {
   const runtime::Watermark& applied_watermark_;
   Counters counters_;
   std::atomic<bool> is_warm_ = false;
+  std::atomic<bool> is_first_pass_long_ = false;
+  Duration loading_duration_{};  // Only for the loader.
   std::atomic<bool> has_request_timed_out_ = false;
 
-  std::mutex mutex_;
-  runtime::WaitQueue state_changed_;
-  std::map<NodeId, RequestId> peer_requests_;
-  uint64_t request_index_ = 0;
-  std::optional<Reply> reply_;
-  TimePoint promotion_wait_end_;  // In the past unless a promotion is waiting.
+  Mutex mutex_;
+  runtime::WaitQueue state_changed_ GUARDED_BY(mutex_);
+  std::map<NodeId, RequestId> peer_requests_ GUARDED_BY(mutex_);
+  uint64_t request_index_ GUARDED_BY(mutex_) = 0;
+  std::optional<Reply> reply_ GUARDED_BY(mutex_);
+  TimePoint promotion_wait_end_ GUARDED_BY(mutex_);  // In the past unless a promotion is waiting.
 
   std::optional<runtime::Worker> server_;
   std::optional<runtime::Worker> loader_;

@@ -1,5 +1,6 @@
 #include "node/checkpointer.h"
 
+#include "common/activity_counters.h"
 #include "common/corruption.h"
 #include "common/log.h"
 #include "node/disk_space.h"
@@ -24,7 +25,8 @@ Checkpointer::Checkpointer(CheckpointOptions options, const Directory& directory
       worker_("checkpoint", [this] { run_schedule(); }) {}
 
 void Checkpointer::take_checkpoint() {
-  const std::lock_guard lock(checkpoint_mutex_);
+  const LockGuard lock(checkpoint_mutex_);
+  count_activity(Activity::kCheckpoints);
   const Checkpoint checkpoint = replayer_.capture_checkpoint();
   if (checkpoint.redo_lsn > redo_hold_->get_lsn()) {
     if (const DiskSpace space = get_disk_space(directory_.get_path());
@@ -34,7 +36,9 @@ void Checkpointer::take_checkpoint() {
                   space.available_size);
     }
     wal_.wait_for_replayed_records();
+    const TimePoint start_time = get_monotonic_time();
     store_.flush();
+    count_activity(Activity::kCheckpointMicroseconds, (get_monotonic_time() - start_time) / 1us);
     runtime::pause_at_injection_point("checkpoint_before_save");
     directory_.save_checkpoint(checkpoint);
     redo_hold_->advance_to(checkpoint.redo_lsn);
@@ -44,6 +48,8 @@ void Checkpointer::take_checkpoint() {
   runtime::pause_at_injection_point("checkpoint_before_removal");
   wal_.remove_unretained_segments();
   database_.discard_catalog_history(wal_.get_retention().get_oldest_lsn());
+  discard_table_activity(
+      [catalog = database_.get_catalog()](Oid oid) { return catalog->find_table(oid) == nullptr; });
 }
 
 void Checkpointer::request_checkpoint() {
@@ -65,8 +71,11 @@ void Checkpointer::wait_until_due() {
     const Lsn due_lsn = redo_lsn + max_wal_size_;
     const TimePoint due_time = start_time + timeout_.load();
     const runtime::Watermark::Alarm size_alarm(applied_watermark, due_lsn);
-    if (request_watermark_.get_lsn() > redo_lsn || applied_watermark.get_lsn() >= due_lsn ||
-        get_monotonic_time() >= due_time) {
+    if (request_watermark_.get_lsn() > redo_lsn || applied_watermark.get_lsn() >= due_lsn) {
+      return;
+    }
+    if (get_monotonic_time() >= due_time) {
+      count_activity(Activity::kTimedCheckpoints);
       return;
     }
     runtime::check_interrupts();

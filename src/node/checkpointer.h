@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/mutex.h"
 #include "node/replayer.h"
 #include "storage/store.h"
 
@@ -44,7 +45,7 @@ class Checkpointer {
   SlotService& slot_service_;
   Replayer& replayer_;
   const std::unique_ptr<wal::RetentionHold> redo_hold_;
-  std::mutex checkpoint_mutex_;  // Serializes checkpoints. Taken before every other mutex.
+  Mutex checkpoint_mutex_;  // Serializes checkpoints. Taken before every other mutex.
   std::atomic<uint64_t> checkpoint_count_ = 0;
   runtime::Watermark request_watermark_;  // The applied LSN at the latest request.
   runtime::Worker worker_;

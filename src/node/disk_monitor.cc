@@ -3,6 +3,7 @@
 #include "common/arithmetic.h"
 #include "common/corruption.h"
 #include "common/log.h"
+#include "node/archiver.h"
 #include "node/disk_space.h"
 #include "node/node.h"
 #include "node/quarantine.h"
@@ -10,8 +11,18 @@
 namespace walshift::node {
 
 constexpr Duration kDiskCheckInterval = 200ms;
+<<<<<<< HEAD
 // Covers a checkpoint and the removal of its WAL.
 constexpr Duration kMaxStreamPause = 10s;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+constexpr Duration kReportInterval = 1s;
+// Even a full disk retains the WAL of members and archives that keep up.
+constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
+constexpr uint64_t kMinArchiveWalKeepSize = uint64_t{32} << 20;
+// Of committed WAL on a standby with little space. Enough to occupy replay until the next check.
+constexpr uint64_t kMaxUnappliedSize = uint64_t{64} << 20;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
                          const Replayer& replayer, Checkpointer& checkpointer)
@@ -20,16 +31,36 @@ DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::
       store_(store),
       replayer_(replayer),
       checkpointer_(checkpointer),
+<<<<<<< HEAD
       soft_pause_deadline_(make_deadline(kMaxStreamPause)),
       hard_pause_deadline_(soft_pause_deadline_),
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+      max_peer_wal_keep_size_(options.disk.max_peer_wal_keep_size),
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       worker_("disk-monitor", [this] { run_checks(); }) {}
 
 void DiskMonitor::run_checks() {
   bool has_recovered = false;
+  TimePoint report_deadline;
   while (true) {
+<<<<<<< HEAD
     limit_backlog();
     check_free_space();
     check_store_files();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    check_free_space();
+=======
+    const Lsn applied_lsn = node_.get_database().get_applied_watermark().get_lsn();
+    const DiskSpace space = get_disk_space(options_.directory);
+    if (get_monotonic_time() >= report_deadline) {
+      report_deadline = make_deadline(kReportInterval);
+      node_.get_replicator().announce_storage(
+          {space.get_usable_size(), applied_lsn, node_.get_archiver().get_required_lsn()});
+    }
+    limit_retention(space);
+    check_free_space(space);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     check_corruption();
     if (!has_recovered && node_.get_role() != Role::kRecovering) {
       has_recovered = true;
@@ -40,6 +71,7 @@ void DiskMonitor::run_checks() {
   }
 }
 
+<<<<<<< HEAD
 // A standby that catches up receives WAL faster than checkpoints remove it, and they need space.
 void DiskMonitor::limit_backlog() {
   wal::Wal& wal = node_.get_wal();
@@ -67,16 +99,38 @@ void DiskMonitor::limit_backlog() {
 }
 
 void DiskMonitor::check_free_space() {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+void DiskMonitor::check_free_space() {
+=======
+void DiskMonitor::limit_retention(const DiskSpace& space) {
   wal::Wal& wal = node_.get_wal();
-  const DiskSpace space = get_disk_space(options_.directory);
+  replication::Replicator& replicator = node_.get_replicator();
+  const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
+  const uint64_t wal_size = wal.get_flush_watermark().get_lsn() - oldest_lsn;
+  const uint64_t keep_size = space.get_wal_keep_size(wal_size);
+  replicator.set_peer_wal_keep_size(
+      std::max(std::min(keep_size, max_peer_wal_keep_size_.load()), kMinPeerWalKeepSize));
+  const replication::Status status = replicator.get_status();
+  node_.get_archiver().update_retention(status, std::max(keep_size, kMinArchiveWalKeepSize));
+  node_.get_archiver().update_commit_times(status);
+  if (wal_size > keep_size) {
+    wal.remove_unretained_segments();
+  }
+  // A standby that catches up receives WAL faster than it can apply and remove it.
+  wal.set_replication_paused(wal_size > keep_size && !replayer_.has_failed() &&
+                             replicator.get_commit_watermark().get_lsn() >
+                                 node_.get_database().get_applied_watermark().get_lsn() +
+                                     kMaxUnappliedSize);
+}
+
+void DiskMonitor::check_free_space(const DiskSpace& space) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  wal::Wal& wal = node_.get_wal();
   if (space.available_size < space.reserve_size &&
       wal.get_flush_watermark().get_lsn() >
-          wal.get_retention().get_oldest_lsn() + wal::WalOptions().segment_size) {
-    if (space.can_take_checkpoint()) {
-      checkpointer_.request_checkpoint();
-    }
-    node_.get_replicator().release_peer_wal();
-    wal.remove_unretained_segments();
+          wal.get_retention().get_oldest_lsn() + wal::WalOptions().segment_size &&
+      space.can_take_checkpoint()) {
+    checkpointer_.request_checkpoint();
   }
   // The last quarter of the reserve is for the checkpoints and slot records that free space.
   const bool is_space_exhausted = space.available_size < space.reserve_size / 4;

@@ -8,20 +8,38 @@ namespace walshift::node {
 class Checkpointer;
 class Node;
 class Replayer;
+struct DiskSpace;
 struct NodeOptions;
 
+<<<<<<< HEAD
 // Reacts to a filling disk, missing files and checksum failures until it is destroyed.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+// Reacts to a filling disk and to checksum failures until it is destroyed.
+=======
+// Limits the retained WAL to the disk's space, and reacts to a full disk and to checksum failures,
+// until it is destroyed.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 class DiskMonitor {
  public:
   // The arguments must outlive the DiskMonitor.
   DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
               const Replayer& replayer, Checkpointer& checkpointer);
 
+  // Thread-safe.
+  void set_max_peer_wal_keep_size(uint64_t size) { max_peer_wal_keep_size_ = size; }
+
  private:
   void run_checks();
+<<<<<<< HEAD
   void limit_backlog();
   void check_free_space();
   void check_store_files();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  void check_free_space();
+=======
+  void limit_retention(const DiskSpace& space);
+  void check_free_space(const DiskSpace& space);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void check_corruption();
 
   const NodeOptions& options_;
@@ -29,6 +47,7 @@ class DiskMonitor {
   const storage::Store& store_;
   const Replayer& replayer_;
   Checkpointer& checkpointer_;
+  std::atomic<uint64_t> max_peer_wal_keep_size_;
   bool is_space_exhausted_ = false;
   // After its deadline, a limit of the backlog no longer pauses the WAL stream.
   TimePoint soft_pause_deadline_;

@@ -3,16 +3,18 @@
 #include "common/arithmetic.h"
 #include "common/corruption.h"
 #include "common/log.h"
+#include "node/archiver.h"
 #include "node/cache_warmer.h"
 #include "node/disk_space.h"
 #include "node/initialization_marker.h"
+#include "node/integrity_scanner.h"
 #include "node/quarantine.h"
 #include "replication/problems.h"
 #include "replication/vote_file.h"
 #include "runtime/background_job.h"
 #include "storage/read_timer.h"
+#include "storage/retrying_file.h"
 #include "storage/verification.h"
-#include "storage/waiting_file.h"
 
 namespace walshift::node {
 namespace {
@@ -49,6 +51,22 @@ bool try_quarantine_records(const NodeOptions& options, Lsn end_lsn) {
   return can_truncate;
 }
 
+// A standby stores each chunk three times: in its WAL, staged, and drained. Its report accounts for
+// the first two copies of the chunks that it had applied.
+void check_standby_space(const replication::Status& status, Lsn insert_lsn, uint64_t chunk_size) {
+  for (const replication::PeerStatus& peer : status.peers) {
+    const uint64_t unapplied_size =
+        std::min(chunk_size, subtract_saturating(insert_lsn, peer.storage.applied_lsn));
+    if (peer.is_reachable && chunk_size + 2 * unapplied_size >= peer.storage.usable_size) {
+      throw Error(
+          sql_state::kDiskFull,
+          "not enough disk space for a large transaction on standby \"{}\": {} bytes are usable",
+          status.membership.find_member(peer.id)->name, peer.storage.usable_size)
+          .with_hint("Free disk space there, or divide the changes among several transactions.");
+    }
+  }
+}
+
 wal::WalOptions make_wal_options(const NodeOptions& options, Lsn redo_lsn) {
   return {.directory = get_wal_directory(options.directory),
           .redo_lsn = redo_lsn,
@@ -69,8 +87,27 @@ namespace {
 // Exceeds the time from the loss of a primary to the election of its successor.
 constexpr Duration kFailoverTimeout = 2s;
 
+<<<<<<< HEAD
 Lsn verify_replay_range(Lsn oldest_lsn, Lsn end_lsn, Lsn applied_lsn, Lsn redo_lsn) {
   const Lsn stored_lsn = std::max(applied_lsn, wal::kFirstLsn);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+}  // namespace
+
+Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn) {
+  const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
+  const Lsn end_lsn = wal.get_flush_watermark().get_lsn();
+  const Lsn stored_lsn = std::max(store.get_applied_lsn(), wal::kFirstLsn);
+=======
+// A reseeded node gets this much WAL for the sake of other members that lag.
+constexpr uint64_t kMaxSeededPeerWalSize = uint64_t{4} << 30;
+
+}  // namespace
+
+Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn) {
+  const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
+  const Lsn end_lsn = wal.get_flush_watermark().get_lsn();
+  const Lsn stored_lsn = std::max(store.get_applied_lsn(), wal::kFirstLsn);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (oldest_lsn > redo_lsn || redo_lsn > stored_lsn || stored_lsn > end_lsn) {
     throw Error(
         sql_state::kDataCorrupted,
@@ -121,6 +158,8 @@ Node::Node(NodeOptions options)
       replicator_(make_replication_options(), wal_, *this),
       cache_warmer_(std::make_unique<CacheWarmer>(store_->get_hot_set(), replicator_,
                                                   database_.get_applied_watermark())),
+      archiver_(std::make_unique<Archiver>(get_system_identifier(), wal_, replicator_)),
+      scanner_(std::make_unique<IntegrityScanner>(options_.directory, wal_, *store_)),
       slot_service_({.node_id = options_.replication.node_id,
                      .directory = options_.directory,
                      .limits = options_.slot_limits,
@@ -138,8 +177,17 @@ transaction::SpillOptions Node::make_spill_options() const {
   options.get_usable_disk_size = [this] {
     return get_disk_space(options_.directory).get_usable_size();
   };
+<<<<<<< HEAD
   options.check_standby_disk_space = [this](uint64_t size) {
     slot_service_.check_standby_disk_space(size);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    const DiskSpace space = get_disk_space(options_.directory);
+    return subtract_saturating(space.available_size, space.reserve_size * 3 / 2);
+=======
+  options.check_standby_space = [this](uint64_t chunk_size) {
+    check_standby_space(replicator_.get_status(), wal_.get_insert_watermark().get_lsn(),
+                        chunk_size);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   };
   return options;
 }
@@ -149,6 +197,7 @@ replication::Options Node::make_replication_options() {
   options.directory = options_.directory;
   options.committed_lsn = redo_end_lsn_;
   options.get_read_wait_start = storage::get_oldest_read_start;
+  options.has_cold_caches = [this] { return cache_warmer_->is_cold(); };
   if (!options_.can_create_cluster) {
     prevent_cluster_creation(options_.directory);
   } else if (wal_.get_flush_position().term == 0) {
@@ -183,23 +232,39 @@ void Node::start() {
                     slot_service_);
   checkpointer_.emplace(options_.checkpoint, directory_, wal_, *store_, database_, slot_service_,
                         *replayer_);
+<<<<<<< HEAD
   set_backlog_limits(kInvalidLsn, kInvalidLsn);  // Until the monitor has measured the free space.
   disk_monitor_.emplace(options_, *this, *store_, *replayer_, *checkpointer_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  disk_monitor_.emplace(options_, *this, *replayer_, *checkpointer_);
+=======
+  archiver_->set_directory(options_.disk.archive_directory);
+  disk_monitor_.emplace(options_, *this, *replayer_, *checkpointer_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   replicator_.start();
   slot_service_.start();
   cache_warmer_->start();
+  scanner_->start(options_.disk.scan_rate);
 }
 
 void Node::stop() {
   storage::set_waiting_for_space(false);
   cache_warmer_->stop();
   disk_monitor_.reset();
+  archiver_->stop();
+  scanner_->stop();
   checkpointer_.reset();
   if (replayer_) {
     replayer_->stop();
   }
   slot_service_.stop();
   replicator_.stop();
+}
+
+void Node::set_disk_options(const DiskOptions& options) {
+  archiver_->set_directory(options.archive_directory);
+  disk_monitor_->set_max_peer_wal_keep_size(options.max_peer_wal_keep_size);
+  scanner_->set_rate(options.scan_rate);
 }
 
 Role Node::get_role() const {
@@ -227,6 +292,7 @@ std::vector<Problem> Node::list_problems() const {
                      "it from; mount its volume, or start the nodes that have the data",
                      options_.directory.native())});
   }
+<<<<<<< HEAD
   if (wal_.is_out_of_space()) {
     problems.push_back(
         {"disk_full", fmt::format("the disk of \"{}\" is full, so this node cannot accept writes "
@@ -238,6 +304,21 @@ std::vector<Problem> Node::list_problems() const {
   if (migration_problem_ &&
       std::ranges::count(problems, replication::describe_missing_quorum()) == 0) {
     problems.push_back(*migration_problem_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard lock(migration_problem_mutex_);
+  if (migration_problem_) {
+    problems.push_back(*migration_problem_);
+=======
+  // `cluster up` gives up on a recovering node that has a problem.
+  if (const auto problem = archiver_->find_problem(); problem && get_role() != Role::kRecovering) {
+    problems.push_back(*problem);
+  }
+  const LockGuard lock(problem_mutex_);
+  for (const std::optional<Problem>& problem : {migration_problem_, subscription_problem_}) {
+    if (problem) {
+      problems.push_back(*problem);
+    }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   if (!has_checksum_failure() && replayer_->has_failed()) {
     problems.push_back({"replay_failed",
@@ -255,12 +336,17 @@ std::vector<Problem> Node::list_problems() const {
 }
 
 void Node::set_migration_problem(std::optional<Problem> problem) {
-  const std::lock_guard lock(migration_problem_mutex_);
+  const LockGuard lock(problem_mutex_);
   // The server logs only the first message of a problem.
   if (problem && migration_problem_ && problem != migration_problem_) {
     log_warning("problem {}: {}", problem->code, problem->message);
   }
   migration_problem_ = std::move(problem);
+}
+
+void Node::set_subscription_problem(std::optional<Problem> problem) {
+  const LockGuard lock(problem_mutex_);
+  subscription_problem_ = std::move(problem);
 }
 
 bool Node::has_recent_primary() const {
@@ -324,6 +410,19 @@ void Node::on_hot_set_message_received(NodeId sender_id, std::string_view payloa
 consensus::ReplayProgress Node::get_replay_progress() const {
   return {database_.get_applied_watermark().get_lsn(),
           replayer_->get_record_count() + store_->get_write_step_count()};
+}
+
+Lsn Node::find_seed_start_lsn(NodeId recipient_id) {
+  const Lsn required_lsn =
+      std::min(slot_service_.get_retained_lsn(), directory_.load_checkpoint().redo_lsn);
+  if (recipient_id == kNoNode) {
+    // The times of the next lean commits are relative to the last time record.
+    return std::min(required_lsn,
+                    wal_.needs_commit_times() ? replayer_->get_time_record_lsn() : kMaxLsn);
+  }
+  return std::min(
+      {required_lsn, archiver_->find_cluster_required_lsn(replicator_.get_status()),
+       subtract_saturating(wal_.get_flush_watermark().get_lsn(), kMaxSeededPeerWalSize)});
 }
 
 // The checkpoint is read first, so the seed is what a crash of this node would leave.

@@ -2,16 +2,18 @@
 
 #include <atomic>
 #include <functional>
-#include <mutex>
 #include <optional>
 
+#include "common/mutex.h"
 #include "node/checkpointer.h"
 #include "node/disk_monitor.h"
 #include "replication/replicator.h"
 
 namespace walshift::node {
 
+class Archiver;
 class CacheWarmer;
+class IntegrityScanner;
 
 enum class Role {
   kRecovering,  // Has not caught up since it started, or is corrupt, and answers no client.
@@ -21,10 +23,17 @@ enum class Role {
 
 std::string_view get_role_name(Role role);
 
+struct DiskOptions {
+  Path archive_directory;                        // Empty for no archive.
+  uint64_t max_peer_wal_keep_size = UINT64_MAX;  // Disk space limits it further.
+  uint64_t scan_rate = 0;                        // See IntegrityScanner.
+};
+
 struct NodeOptions {
   Path directory;
   replication::Options replication;  // The node sets `directory` and `committed_lsn`.
   CheckpointOptions checkpoint;
+  DiskOptions disk;
   SlotLimits slot_limits;
   transaction::SpillOptions spill;  // The node sets `directory` and `get_usable_disk_size`.
 
@@ -71,6 +80,8 @@ class Node final : private replication::Listener {
   std::vector<Problem> list_problems() const;
   // Sets or clears the problem that list_problems reports for a migration of the catalog.
   void set_migration_problem(std::optional<Problem> problem);
+  // The same for subscriptions.
+  void set_subscription_problem(std::optional<Problem> problem);
 
   // Returns whether the node knows a primary, or has lost it more recently than a failover takes.
   bool has_recent_primary() const;
@@ -104,15 +115,19 @@ class Node final : private replication::Listener {
   void checkpoint();
   uint64_t get_checkpoint_count() const { return checkpointer_->get_checkpoint_count(); }
 
-  // Call it after start.
+  // Call both after start.
   void set_checkpoint_options(CheckpointOptions options) { checkpointer_->set_options(options); }
+  void set_disk_options(const DiskOptions& options);
 
   wal::Wal& get_wal() { return wal_; }
   storage::Store& get_store() { return *store_; }
   transaction::Database& get_database() { return database_; }
   replication::Replicator& get_replicator() { return replicator_; }
   SlotService& get_slot_service() { return slot_service_; }
+  const Directory& get_directory() const { return directory_; }
+  const Replayer& get_replayer() const { return *replayer_; }
   const CacheWarmer& get_cache_warmer() const { return *cache_warmer_; }
+  Archiver& get_archiver() { return *archiver_; }
 
  private:
   replication::Options make_replication_options();
@@ -126,6 +141,7 @@ class Node final : private replication::Listener {
   void on_hot_set_message_received(NodeId sender_id, std::string_view payload) override;
   consensus::ReplayProgress get_replay_progress() const override;
   void on_reopen_required() override { options_.on_reopen_required(); }
+  Lsn find_seed_start_lsn(NodeId recipient_id) override;
   void export_seed(const Path& output_directory, NodeId recipient_id) override;
   bool should_pause_stream(bool delays_commits) override;
   Lsn find_seed_start(Lsn corrupt_lsn) override;
@@ -139,8 +155,9 @@ class Node final : private replication::Listener {
   std::atomic<Lsn> soft_backlog_limit_ = kMaxLsn;
   std::atomic<Lsn> hard_backlog_limit_ = kMaxLsn;
   std::atomic<Term> writable_term_ = 0;
-  mutable std::mutex migration_problem_mutex_;
-  std::optional<Problem> migration_problem_;
+  mutable Mutex problem_mutex_;
+  std::optional<Problem> migration_problem_ GUARDED_BY(problem_mutex_);
+  std::optional<Problem> subscription_problem_ GUARDED_BY(problem_mutex_);
   std::atomic<uint64_t> won_election_count_ = 0;
   std::atomic<TimePoint> recent_primary_expiry_;  // kNoDeadline while a primary is known.
   wal::Wal wal_;
@@ -149,6 +166,8 @@ class Node final : private replication::Listener {
   transaction::Database database_;
   replication::Replicator replicator_;
   const std::unique_ptr<CacheWarmer> cache_warmer_;
+  const std::unique_ptr<Archiver> archiver_;
+  const std::unique_ptr<IntegrityScanner> scanner_;
   SlotService slot_service_;
   std::optional<Replayer> replayer_;
   std::optional<Checkpointer> checkpointer_;

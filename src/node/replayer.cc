@@ -4,6 +4,7 @@
 
 #include "common/corruption.h"
 #include "common/log.h"
+#include "transaction/record/commit_record.h"
 #include "wal/reader.h"
 
 namespace walshift::node {
@@ -23,6 +24,7 @@ Replayer::Replayer(const Checkpoint& checkpoint, wal::Wal& wal,
       commit_watermark_(commit_watermark),
       database_(database),
       slot_service_(slot_service),
+      start_lsn_(checkpoint.redo_lsn),
       is_rich_(checkpoint.is_rich) {
   database_.publish(checkpoint.redo_lsn);
   worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] {
@@ -44,7 +46,7 @@ Replayer::Replayer(const Checkpoint& checkpoint, wal::Wal& wal,
 }
 
 Checkpoint Replayer::capture_checkpoint() {
-  const std::lock_guard lock(control_record_mutex_);
+  const LockGuard lock(control_record_mutex_);
   if (has_failed_) {  // The applied LSN may be past the record, which recovery would then skip.
     throw Error(sql_state::kDataCorrupted, "replay has stopped: {}", failure_);
   }
@@ -80,13 +82,22 @@ Lsn Replayer::wait_for_records(Lsn replayed_lsn, TimePoint deadline) {
 void Replayer::replay_records(Lsn redo_lsn) {
   wal::Reader reader(wal_, redo_lsn);
   while (true) {
-    const Lsn limit_lsn = wait_for_records(reader.get_lsn(), database_.drain_overlays());
+    const TimePoint deadline = std::min(database_.drain_overlays(), database_.reclaim_values());
+    const Lsn limit_lsn = wait_for_records(reader.get_lsn(), deadline);
     while (const std::optional<wal::Record> record = reader.read_record(limit_lsn)) {
       runtime::check_interrupts();
       record_count_.store(get_record_count() + 1, std::memory_order_relaxed);
+      track_commit_time(*record);
       apply_record(*record, limit_lsn);
       control_record_lock_ = {};
     }
+  }
+}
+
+void Replayer::track_commit_time(const wal::Record& record) {
+  if (const auto time = time_reader_.read_time(record);
+      time && record.type != wal::RecordType::kTime) {
+    last_commit_time_.store(*time, std::memory_order_relaxed);
   }
 }
 
@@ -106,6 +117,7 @@ void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
     case kLeanTransaction:
     case kRichTransaction:
     case kSequence:
+    case kStatistics:
     case kChunk:
       database_.apply_record(record);
       if (record.end_lsn == limit_lsn ||
@@ -148,6 +160,9 @@ void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
       return slot_service_.apply_record(record);
     case kMembership:
       return database_.publish(record.end_lsn);  // It took effect when it was appended.
+    case kTime:
+      time_record_lsn_ = record.end_lsn;
+      return database_.publish(record.end_lsn);
   }
 }
 

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <mutex>
-
+#include "common/mutex.h"
 #include "node/directory.h"
 #include "node/slot_service.h"
 #include "runtime/worker.h"
 #include "transaction/database.h"
+#include "transaction/record/commit_time.h"
 
 namespace walshift::node {
 
@@ -30,6 +30,19 @@ class Replayer {
   // Returns the number of records that replay has begun. Thread-safe.
   uint64_t get_record_count() const { return record_count_.load(std::memory_order_relaxed); }
 
+  // Returns the bytes of WAL that replay has published. Thread-safe.
+  uint64_t get_replayed_size() const {
+    return database_.get_applied_watermark().get_lsn() - start_lsn_;
+  }
+
+  // Returns 0 until replay has reached a commit with a time. Thread-safe.
+  WallTime get_last_commit_time() const {
+    return last_commit_time_.load(std::memory_order_relaxed);
+  }
+
+  // Returns the end of the last replayed time record, or kInvalidLsn. Thread-safe.
+  Lsn get_time_record_lsn() const { return time_record_lsn_; }
+
   // Blocks until the thread has ended. Idempotent.
   void stop() { worker_.reset(); }
 
@@ -39,17 +52,23 @@ class Replayer {
   Lsn wait_for_records(Lsn replayed_lsn, TimePoint deadline);
   // Applies `record`, and publishes it unless more records up to `limit_lsn` can share its batch.
   void apply_record(const wal::Record& record, Lsn limit_lsn);
-  // Excludes capture_checkpoint while `record` changes the slot state.
-  void lock_slot_state(const wal::Record& record);
+  void track_commit_time(const wal::Record& record);
+  // Excludes capture_checkpoint while `record` changes the slot state. The lock outlives the
+  // caller, which the analysis cannot follow.
+  void lock_slot_state(const wal::Record& record) ASSERT_CAPABILITY(control_record_mutex_);
 
   wal::Wal& wal_;
   const runtime::Watermark& commit_watermark_;
   transaction::Database& database_;
   SlotService& slot_service_;
-  std::mutex control_record_mutex_;  // Held while the slot state is behind the applied LSN.
-  bool is_rich_;                     // Guarded by control_record_mutex_.
-  std::unique_lock<std::mutex> control_record_lock_;  // Held until a failure is recorded, too.
+  const Lsn start_lsn_;
+  Mutex control_record_mutex_;  // Held while the slot state is behind the applied LSN.
+  bool is_rich_ GUARDED_BY(control_record_mutex_);
+  std::unique_lock<Mutex> control_record_lock_;  // Held until a failure is recorded, too.
   std::atomic<uint64_t> record_count_ = 0;
+  transaction::TimeReader time_reader_;
+  std::atomic<WallTime> last_commit_time_ = 0;
+  std::atomic<Lsn> time_record_lsn_ = kInvalidLsn;
   std::string failure_;
   std::atomic<bool> has_failed_ = false;
   std::optional<runtime::Worker> worker_;

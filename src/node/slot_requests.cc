@@ -74,14 +74,14 @@ struct SlotService::PendingResult {
 std::shared_ptr<SlotService::PendingResult> SlotService::submit_command(Scope scope,
                                                                         slot::Command command) {
   auto pending = std::make_shared<PendingResult>();
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (command.is_release_pending) {
     release_announcement_time_ = get_monotonic_time();
   }
   event_snapshot_ = database_.get_snapshot();
   state_machine_.submit_command(
       scope, std::move(command),
-      [this, weak_pending = std::weak_ptr(pending)](const slot::Result& result) {
+      [this, weak_pending = std::weak_ptr(pending)](const slot::Result& result) REQUIRES(mutex_) {
         if (const auto waiter = weak_pending.lock()) {
           waiter->result = result;
           waiter->snapshot = event_snapshot_;
@@ -156,11 +156,19 @@ void SlotService::release_slot(Scope scope, slot::SessionId session, const std::
 
 // Other nodes do not know this node's local slots, and can give a cluster slot the same name.
 // Guessing which one a consumer means could skip transactions.
+<<<<<<< HEAD
 Scope SlotService::resolve_scope(SlotUser user, const std::string& name) const {
   const std::lock_guard lock(mutex_);
   if (user.chosen_scope && state_machine_.was_name_ambiguous(name)) {
     return *user.chosen_scope;  // A repeated drop must not remove the other slot.
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+Scope SlotService::resolve_scope(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+=======
+Scope SlotService::resolve_scope(const std::string& name) const {
+  const LockGuard lock(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (state_machine_.get_slot_set(Scope::kLocal).find_slot(name) == nullptr) {
     return Scope::kCluster;
   }
@@ -181,7 +189,7 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation)
       creation.source_name.empty() ? creation.scope : resolve_scope(user, creation.source_name);
   const slot::SessionId session{options_.node_id, user.process_id};
   if (creation.is_temporary) {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     temporary_slot_owners_.insert(user.process_id);
   }
   std::shared_ptr<PendingResult> pending;
@@ -239,7 +247,21 @@ void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if
   // Once the drop has waited for a slot, it applies to no later one of that name.
   Lsn creation_limit_lsn = kInvalidLsn;
   while (true) {
+<<<<<<< HEAD
     const Scope scope = resolve_scope(user, name);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    std::unique_lock lock(mutex_);
+    const Scope scope = state_machine_.get_slot_set(Scope::kLocal).find_slot(name) != nullptr
+                            ? Scope::kLocal
+                            : Scope::kCluster;
+    lock.unlock();
+=======
+    UniqueLock lock(mutex_);
+    const Scope scope = state_machine_.get_slot_set(Scope::kLocal).find_slot(name) != nullptr
+                            ? Scope::kLocal
+                            : Scope::kCluster;
+    lock.unlock();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     runtime::check_interrupts();
     const TimePoint start_time = get_monotonic_time();
     const Term term = replicator_.get_status().leadership.term;
@@ -288,19 +310,19 @@ bool SlotService::wait_for_release(const slot::Result& result, bool is_unlimited
     }
     timeout = kUnannouncedReleaseTimeout;
   }
-  const auto is_released = [&] {
+  const auto is_released = [&]() REQUIRES(mutex_) {
     const slot::Slot* slot =
         state_machine_.get_slot_set(result.slot.scope).find_slot(result.slot.name);
     return slot == nullptr || !slot->is_active();
   };
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   return state_changed_.wait_until(lock, is_released,
                                    is_unlimited ? kNoDeadline : make_deadline(timeout));
 }
 
 // A consumer can have its response before its advance is applied.
 void SlotService::wait_for_pending_releases() {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   const TimePoint deadline = release_announcement_time_ + kPendingReleaseTimeout;
   for (const Scope scope : {Scope::kLocal, Scope::kCluster}) {
     const slot::SlotSet& slots = state_machine_.get_slot_set(scope);
@@ -324,8 +346,7 @@ void SlotService::wait_for_pending_releases() {
 bool SlotService::signal_active_session(int32_t process_id, const slot::Slot& slot,
                                         Operation signal) {
   const slot::SessionId target = slot.get_active_session();
-  if (const std::lock_guard lock(mutex_);
-      !is_defined(signal, state_machine_.get_cluster_version())) {
+  if (const LockGuard lock(mutex_); !is_defined(signal, state_machine_.get_cluster_version())) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot signal PID {} on node {} until all members are upgraded", target.process_id,
                 target.node_id)
@@ -392,7 +413,7 @@ bool SlotService::admit_consumer() {
 }
 
 void SlotService::end_session(int32_t process_id) {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   if (temporary_slot_owners_.erase(process_id) == 0) {
     return;
   }
@@ -411,7 +432,7 @@ std::vector<slot::Slot> SlotService::list_slots() {
 
 std::vector<slot::Slot> SlotService::list_applied_slots() const {
   std::vector<slot::Slot> slots;
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   for (const Scope scope : {Scope::kLocal, Scope::kCluster}) {
     for (const auto& [name, slot] : state_machine_.get_slot_set(scope).get_slots()) {
       if (slot.state == slot::State::kReady) {
@@ -423,18 +444,18 @@ std::vector<slot::Slot> SlotService::list_applied_slots() const {
 }
 
 slot::SlotPosition SlotService::get_applied_position() {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   const Lsn applied_lsn = get_applied_lsn();
   return {applied_lsn, state_machine_.get_restart_lsn(applied_lsn)};
 }
 
 Lsn SlotService::get_lag_end_lsn() {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return state_machine_.exclude_slot_records(get_applied_lsn());
 }
 
 SlotStatistics SlotService::get_statistics(const std::string& name) const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   const auto entry = counters_.find(name);
   return entry == counters_.end()
              ? SlotStatistics()
@@ -450,7 +471,7 @@ slot::Slot SlotService::get_slot(SlotUser user, const std::string& name) {
     synchronize_slots();
   }
   wait_for_pending_releases();
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   const slot::Slot* slot = state_machine_.get_slot_set(scope).find_slot(name);
   return slot != nullptr && slot->state == slot::State::kReady
              ? *slot
@@ -480,12 +501,16 @@ SlotService::Acquisition::Acquisition(SlotService& service, SlotUser user, const
     }
   } while (service_.wait_for_release(result, false));
   slot_ = slot::unwrap_result(std::move(result));
-  const std::lock_guard lock(service_.mutex_);
+  const LockGuard lock(service_.mutex_);
   counters_ = service_.counters_.try_emplace(name, std::make_shared<Counters>()).first->second;
+  service_.reader_holds_.try_emplace(this);
 }
 
 SlotService::Acquisition::~Acquisition() {
-  release_wal();
+  {
+    const LockGuard lock(service_.mutex_);
+    service_.reader_holds_.erase(this);
+  }
   service_.release_slot(slot_.scope, session_, slot_.name, kReleaseTimeout);
 }
 
@@ -505,9 +530,9 @@ const slot::Slot* SlotService::Acquisition::find_held_slot_unlocked() const {
 
 void SlotService::Acquisition::retain_wal(Lsn lsn) {
   {
-    const std::lock_guard lock(service_.mutex_);
-    service_.reader_holds_[this] = {
-        service_.wal_.get_retention().acquire_hold("the consumer of " + slot_.name, lsn)};
+    const LockGuard lock(service_.mutex_);
+    service_.reader_holds_.at(this).hold =
+        service_.wal_.get_retention().acquire_hold("the consumer of " + slot_.name, lsn);
   }
   // If the slot is still valid, it had the WAL when the hold was requested.
   checked_version_ = 0;
@@ -515,15 +540,20 @@ void SlotService::Acquisition::retain_wal(Lsn lsn) {
 }
 
 void SlotService::Acquisition::release_wal() {
-  const std::lock_guard lock(service_.mutex_);
-  service_.reader_holds_.erase(this);
+  const LockGuard lock(service_.mutex_);
+  service_.reader_holds_.at(this).hold.reset();
 }
 
 void SlotService::expire_reader_holds_unlocked(bool is_disk_short) {
   for (auto& [acquisition, reader_hold] : reader_holds_) {
+<<<<<<< HEAD
     if (acquisition->has_progress_.exchange(false) && !is_disk_short) {
       reader_hold.expiry_time = kNoDeadline;
     }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+    assume_held(acquisition->service_.mutex_);  // It is mutex_.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     if (const slot::Slot* slot = acquisition->find_held_slot_unlocked();
         slot == nullptr || !slot->is_valid()) {
       reader_hold.expiry_time =
@@ -539,7 +569,7 @@ void SlotService::Acquisition::check_validity() {
   if (checked_version_ == service_.version_) {
     return;
   }
-  const std::lock_guard lock(service_.mutex_);
+  const LockGuard lock(service_.mutex_);
   const slot::Slot* slot = find_held_slot_unlocked();
   if (slot == nullptr) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
@@ -588,7 +618,7 @@ void SlotService::Acquisition::set_position(Lsn restart_lsn, Lsn confirmed_lsn, 
 
 void SlotService::Acquisition::request_advance() {
   {
-    const std::lock_guard lock(service_.mutex_);
+    const LockGuard lock(service_.mutex_);
     if (const slot::Slot* slot = find_held_slot_unlocked();
         slot != nullptr && slot->confirmed_lsn >= slot_.confirmed_lsn &&
         slot->restart_lsn >= slot_.restart_lsn) {

@@ -4,6 +4,13 @@
 
 #include "common/arithmetic.h"
 #include "common/log.h"
+<<<<<<< HEAD
+||||||| f3cb858 (Restore the tree of 0.2.0)
+#include "node/disk_space.h"
+=======
+#include "node/disk_space.h"
+#include "transaction/apply/value_reclaimer.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "transaction/database.h"
 #include "wal/wal.h"
 
@@ -34,8 +41,14 @@ constexpr Duration kMemberWaitTimeout = 30s;
 // Invalidating a slot that lags less than this would free next to nothing.
 constexpr uint64_t kMinimumReclaimableSize = uint64_t{32} << 20;
 
+<<<<<<< HEAD
 // While this file exists, a slot may lack WAL that the node has discarded for lack of space.
 constexpr std::string_view kDiscardMarkerName = "slot_wal_discarded";
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+// Exceeds the 10 s between the confirmations of a working consumer.
+constexpr Duration kValueConfirmationTimeout = 15s;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 std::optional<Lsn> get_end_lsn(const wal::AppendResult& result) {
   return result.status == wal::AppendStatus::kAppended ? std::optional(result.end_lsn)
@@ -56,7 +69,8 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
     state_machine_.restore_replicated_state(options_.checkpoint_state);
   }
   if (const auto bytes = local_file_.load_slots()) {
-    state_machine_.restore_local_slots(*bytes, retention_hold_->get_lsn());
+    state_machine_.restore_local_slots(*bytes, retention_hold_->get_lsn(),
+                                       database.get_value_reclaimer().get_reclaimed_lsn());
   }
   if (local_file_.has_lost_file()) {
     state_machine_.request_local_save();
@@ -86,7 +100,7 @@ void SlotService::start() {
 void SlotService::stop() { maintenance_worker_.reset(); }
 
 void SlotService::apply_record(const wal::Record& record) {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   applying_lsn_ = record.end_lsn;
   lock.unlock();
   // A slot that starts at this record takes the snapshot at exactly its end.
@@ -139,12 +153,12 @@ void SlotService::apply_slot_record_unlocked(const wal::Record& record) {
 }
 
 void SlotService::begin_chunked_transaction(Lsn begin_lsn) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   state_machine_.begin_chunked_transaction(begin_lsn);
 }
 
 void SlotService::end_chunked_transaction(Lsn begin_lsn) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   state_machine_.end_chunked_transaction(begin_lsn);
 }
 
@@ -154,23 +168,35 @@ void SlotService::wait_for_current_state() {
     applied_watermark.wait_for(replicator_.get_commit_watermark().get_lsn());
   }
   const Lsn applied_lsn = applied_watermark.get_lsn();
-  std::unique_lock lock(mutex_);
-  state_changed_.wait_until(lock, [&] { return applying_lsn_ > applied_lsn; });
+  UniqueLock lock(mutex_);
+  state_changed_.wait_until(lock, [&]() REQUIRES(mutex_) { return applying_lsn_ > applied_lsn; });
 }
 
 void SlotService::remove_unused_counters_unlocked() {
+<<<<<<< HEAD
   std::erase_if(counters_,
                 [this](const auto& entry) { return !state_machine_.has_slot(entry.first); });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::erase_if(counters_, [this](const auto& entry) {
+    return state_machine_.get_slot_set(slot::Scope::kCluster).find_slot(entry.first) == nullptr &&
+           state_machine_.get_slot_set(slot::Scope::kLocal).find_slot(entry.first) == nullptr;
+  });
+=======
+  std::erase_if(counters_, [this](const auto& entry) REQUIRES(mutex_) {
+    return state_machine_.get_slot_set(slot::Scope::kCluster).find_slot(entry.first) == nullptr &&
+           state_machine_.get_slot_set(slot::Scope::kLocal).find_slot(entry.first) == nullptr;
+  });
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void SlotService::on_leadership_changed(const replication::Leadership& leadership) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   state_machine_.change_leadership(leadership.is_primary ? leadership.term : 0);
 }
 
 void SlotService::on_message_received(std::string_view payload) {
   try {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     state_machine_.receive_message(payload);
   } catch (const Error& error) {
     log_warning("ignoring a malformed slot command from a peer: {}", error.what());
@@ -202,11 +228,14 @@ void SlotService::wait_for_remote_creations(TimePoint deadline) {
 }
 
 std::string SlotService::capture_state() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return state_machine_.encode_replicated_state();
 }
 
-void SlotService::on_checkpoint_durable() { save_local_slots(); }
+void SlotService::on_checkpoint_durable() {
+  save_local_slots();
+  database_.get_value_reclaimer().request_compaction();
+}
 
 void SlotService::run_maintenance() {
   if (has_primary(replicator_.get_status().leadership)) {
@@ -222,7 +251,7 @@ void SlotService::run_maintenance() {
   const slot::Limits limits = compute_limits(space);
   bool is_discard_complete = false;
   {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     state_machine_.run_maintenance(limits);
     expire_reader_holds_unlocked(space.available_size < space.reserve_size);
     event_log_.log_invalidations();
@@ -239,7 +268,7 @@ void SlotService::run_maintenance() {
 }
 
 void SlotService::set_limits(const SlotLimits& limits) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   limits_ = limits;
 }
 
@@ -276,7 +305,7 @@ void SlotService::discard_backlog_wal(const DiskSpace& space) {
 
 slot::Limits SlotService::compute_limits(const DiskSpace& space) {
   const SlotLimits configured = [this] {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     return limits_;
   }();
   const Lsn applied_lsn = database_.get_applied_watermark().get_lsn();
@@ -291,9 +320,34 @@ slot::Limits SlotService::compute_limits(const DiskSpace& space) {
     limits.idle_timeout = configured.idle_timeout;
   }
   if (configured.max_wal_keep_size) {
+<<<<<<< HEAD
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    limits.minimum_restart_lsn = subtract_saturating(applied_lsn, *configured.max_wal_keep_size);
+  }
+  if (const DiskSpace space = get_disk_space(options_.directory);
+      space.available_size < space.reserve_size) {
+    const Lsn required_lsn =
+        wal_.get_retention().get_oldest_lsn() + (space.reserve_size - space.available_size);
+=======
+    limits.minimum_restart_lsn = subtract_saturating(applied_lsn, *configured.max_wal_keep_size);
+  }
+  const Lsn overdue_value_lsn = find_overdue_value_lsn();
+  if (const DiskSpace space = get_disk_space(options_.directory);
+      space.available_size < space.reserve_size) {
+    const Lsn required_lsn =
+        wal_.get_retention().get_oldest_lsn() + (space.reserve_size - space.available_size);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     limits.minimum_restart_lsn =
         std::max(limits.minimum_restart_lsn,
+<<<<<<< HEAD
                  subtract_saturating(applied_lsn, *configured.max_wal_keep_size));
+||||||| f3cb858 (Restore the tree of 0.2.0)
+                 std::min(required_lsn, subtract_saturating(applied_lsn, kMinimumReclaimableSize)));
+=======
+                 std::min(required_lsn, subtract_saturating(applied_lsn, kMinimumReclaimableSize)));
+    limits.minimum_confirmed_lsn = overdue_value_lsn;
+    database_.get_value_reclaimer().request_compaction();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   limits.minimum_restart_lsn =
       std::max(limits.minimum_restart_lsn, compute_disk_limit(space, applied_lsn));
@@ -306,7 +360,7 @@ slot::Limits SlotService::compute_limits(const DiskSpace& space) {
 
   limits.lost_node_ids = status.membership.removed_ids;
   const TimePoint now = get_monotonic_time();
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   for (const replication::PeerStatus& peer : status.peers) {
     if (!are_sessions_lost_unlocked(peer) || peer.id == options_.node_id) {
       unreachable_since_.erase(peer.id);
@@ -318,6 +372,7 @@ slot::Limits SlotService::compute_limits(const DiskSpace& space) {
   return limits;
 }
 
+<<<<<<< HEAD
 // A peer that has restarted cannot log its join until it has caught up, which a reseed delays.
 bool SlotService::are_sessions_lost_unlocked(const replication::PeerStatus& peer) const {
   return !peer.is_reachable || peer.incarnation != state_machine_.get_applied_incarnation(peer.id);
@@ -331,6 +386,36 @@ bool SlotService::is_isolated() const {
   // The maintenance notices a new primary only at its next run.
   return get_monotonic_time() >= isolation_time_.load() &&
          !has_primary(replicator_.get_status().leadership);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+// A DELETE or a DROP TABLE can make a slot retain many external values with hardly any WAL. Returns
+// the commit that retired the oldest of them if a slot has not confirmed it for long, or
+// kInvalidLsn.
+Lsn SlotService::find_overdue_value_lsn() {
+  const transaction::ValueReclaimer& reclaimer = database_.get_value_reclaimer();
+  const Lsn lsn = reclaimer.get_oldest_retired_lsn();
+  const TimePoint now = get_monotonic_time();
+  const LockGuard lock(mutex_);
+  if (std::exchange(oldest_retired_lsn_, lsn) != lsn) {
+    oldest_retired_since_ = now;
+  }
+  return lsn != kMaxLsn && reclaimer.get_retired_size() >= kMinimumReclaimableSize &&
+                 now - oldest_retired_since_ >= kValueConfirmationTimeout
+             ? lsn
+             : kInvalidLsn;
+}
+
+// A new slot starts at or after the applied LSN, or where an existing slot is.
+void SlotService::release_values_unlocked() {
+  Lsn lsn = std::min(state_machine_.get_minimum_confirmed_lsn(), get_applied_lsn());
+  const TimePoint now = get_monotonic_time();
+  for (const auto& [acquisition, reader_hold] : reader_holds_) {
+    if (now < reader_hold.expiry_time) {
+      lsn = std::min<Lsn>(lsn, acquisition->value_hold_lsn_);
+    }
+  }
+  database_.get_value_reclaimer().release_values(lsn);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 // Returns for how long consumers have been able to use the slots.
@@ -338,7 +423,7 @@ Duration SlotService::update_available_duration(const replication::Leadership& l
   if (!has_primary(leadership)) {
     return 0s;
   }
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   const TimePoint now = get_monotonic_time();
   if (now - std::exchange(last_available_time_, now) > kMinimumOutageDuration) {
     available_since_ = now;
@@ -350,7 +435,7 @@ bool SlotService::lacks_slot_wal() const {
   if (is_slot_wal_verified_) {
     return false;
   }
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return state_machine_.get_slot_set(slot::Scope::kCluster).get_minimum_restart_lsn() <
          wal_.get_retention().get_oldest_lsn();
 }
@@ -435,11 +520,24 @@ bool SlotService::try_restore_slot_wal(const replication::Leadership& leadership
 
 void SlotService::save_local_slots() {
   runtime::run_blocking([this] {
+<<<<<<< HEAD
     const std::lock_guard file_lock(file_mutex_);
     std::unique_lock lock(mutex_);
     const auto update_retention = [this] {
       retention_hold_->advance_to(std::min(
           std::max(state_machine_.get_retained_lsn(), discarded_lsn_.load()), get_applied_lsn()));
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    const std::lock_guard file_lock(file_mutex_);
+    std::unique_lock lock(mutex_);
+    const auto update_retention = [this] {
+      retention_hold_->advance_to(std::min(state_machine_.get_retained_lsn(), get_applied_lsn()));
+=======
+    const LockGuard file_lock(file_mutex_);
+    UniqueLock lock(mutex_);
+    const auto update_retention = [this]() REQUIRES(mutex_) {
+      retention_hold_->advance_to(std::min(state_machine_.get_retained_lsn(), get_applied_lsn()));
+      release_values_unlocked();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     };
     // Also before the write, which fails on a full disk.
     update_retention();

@@ -4,12 +4,16 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <vector>
 
 #include "common/file.h"
+<<<<<<< HEAD
 #include "node/disk_space.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "common/mutex.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "node/local_slot_file.h"
 #include "node/slot_event_log.h"
 #include "replication/replicator.h"
@@ -124,6 +128,10 @@ class SlotService final : private slot::Environment {
     void report_progress() { has_progress_ = true; }
     void release_wal();
 
+    // Retains the external values of the transactions that end after `lsn`, with the same time
+    // limit. It takes effect if a later check_validity succeeds.
+    void retain_values(Lsn lsn) { value_hold_lsn_ = lsn; }
+
     // Invalidates the slot if `error`, from a read of its WAL, means that no peer will restore it.
     // Throws a fatal 57P03 if this node is about to copy that WAL from a standby.
     void report_read_error(const Error& error);
@@ -156,7 +164,7 @@ class SlotService final : private slot::Environment {
     friend class SlotService;
 
     slot::Command make_advance_command() const;
-    const slot::Slot* find_held_slot_unlocked() const;
+    const slot::Slot* find_held_slot_unlocked() const REQUIRES(service_.mutex_);
 
     SlotService& service_;
     const slot::SessionId session_;
@@ -165,6 +173,7 @@ class SlotService final : private slot::Environment {
     bool is_caught_up_ = false;
     mutable std::atomic<bool> has_progress_ = false;  // Since the last maintenance.
     uint64_t checked_version_ = 0;
+    std::atomic<Lsn> value_hold_lsn_ = kMaxLsn;
     std::shared_ptr<Counters> counters_;
   };
 
@@ -227,12 +236,15 @@ class SlotService final : private slot::Environment {
 
   // Returns the applied LSN, and the restart_lsn of a slot that is confirmed up to it.
   slot::SlotPosition get_applied_position();
+  // Returns the start of the WAL that the slots need.
+  Lsn get_retained_lsn() const { return retention_hold_->get_lsn(); }
   // Returns the applied LSN without the slot records that end there.
   Lsn get_lag_end_lsn();
   // Like list_slots, without wait_for_current_state.
   std::vector<slot::Slot> list_applied_slots() const;
 
-  const DurationHistogram& get_switch_durations(bool is_rich) const {
+  // Needs no mutex, because the histograms of event_log_ are thread-safe.
+  const DurationHistogram& get_switch_durations(bool is_rich) const NO_THREAD_SAFETY_ANALYSIS {
     return event_log_.get_switch_durations(is_rich);
   }
 
@@ -268,16 +280,16 @@ class SlotService final : private slot::Environment {
  private:
   struct PendingResult;
 
-  std::optional<Lsn> append_status_record(Term term, bool is_on) override;
+  std::optional<Lsn> append_status_record(Term term, bool is_on) override REQUIRES(mutex_);
   std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override;
-  void set_log_logical_info(bool is_set) override;
+  void set_log_logical_info(bool is_set) override REQUIRES(mutex_);
   void set_barrier(bool is_set) override;
   bool is_barrier_complete() override;
   void enable_writes(Term term) override;
   void send_to_primary(std::string payload) override;
-  Lsn get_applied_lsn() override;
+  Lsn get_applied_lsn() override REQUIRES(mutex_);
   WallTime get_current_time() override;
-  bool is_held(std::string_view injection_point) override;
+  bool is_held(std::string_view injection_point) override REQUIRES(mutex_);
 
   std::shared_ptr<PendingResult> submit_command(slot::Scope scope, slot::Command command);
   slot::Result execute_command(slot::Scope scope, const slot::Command& command,
@@ -293,6 +305,7 @@ class SlotService final : private slot::Environment {
   bool wait_for_primary(TimePoint deadline);
   void wait_for_remote_creations(TimePoint deadline);
   void run_maintenance();
+<<<<<<< HEAD
   void apply_slot_record_unlocked(const wal::Record& record);
   slot::Limits compute_limits(const DiskSpace& space);
   Lsn compute_disk_limit(const DiskSpace& space, Lsn applied_lsn) const;
@@ -300,12 +313,29 @@ class SlotService final : private slot::Environment {
   bool are_sessions_lost_unlocked(const replication::PeerStatus& peer) const;
   bool has_primary(const replication::Leadership& leadership) const;
   bool is_isolated() const;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  void apply_slot_record_unlocked(const wal::Record& record);
+  slot::Limits compute_limits();
+=======
+  void apply_slot_record_unlocked(const wal::Record& record) REQUIRES(mutex_);
+  slot::Limits compute_limits();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   Duration update_available_duration(const replication::Leadership& leadership);
   bool has_standby_with_slot_wal() const;
   bool can_restore_slot_wal() const;
   bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);
+<<<<<<< HEAD
   void remove_unused_counters_unlocked();
   void expire_reader_holds_unlocked(bool is_disk_short);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  void remove_unused_counters_unlocked();
+  void expire_reader_holds_unlocked();
+=======
+  void remove_unused_counters_unlocked() REQUIRES(mutex_);
+  void expire_reader_holds_unlocked() REQUIRES(mutex_);
+  void release_values_unlocked() REQUIRES(mutex_);
+  Lsn find_overdue_value_lsn();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void save_local_slots();
 
   const SlotServiceOptions options_;
@@ -327,25 +357,30 @@ class SlotService final : private slot::Environment {
   std::atomic<int64_t> redirected_consumer_count_ = 0;
   std::atomic<uint64_t> version_ = 1;  // Changes with each event that can end an acquisition.
 
-  std::mutex file_mutex_;  // Guards local_file_. Taken before mutex_.
-  LocalSlotFile local_file_{options_.directory};
-  // Guards the members up to held_injection_point_. The state machine calls the WAL, the database
-  // and the replicator under it, so it precedes their mutexes.
-  mutable std::mutex mutex_;
-  SlotLimits limits_ = options_.limits;
-  slot::StateMachine state_machine_;
-  SlotEventLog event_log_{state_machine_};
-  transaction::SnapshotPtr event_snapshot_;  // Where a slot that starts in this event starts.
-  Lsn applying_lsn_ = kMaxLsn;  // The end of a record that may be published but is not applied.
-  std::map<std::string, std::shared_ptr<Counters>> counters_;
-  std::map<const Acquisition*, ReaderHold> reader_holds_;
-  runtime::WaitQueue state_changed_;
-  std::set<int32_t> temporary_slot_owners_;
-  std::map<NodeId, TimePoint> unreachable_since_;
-  TimePoint available_since_;  // The end of the last outage.
-  TimePoint last_available_time_;
-  TimePoint release_announcement_time_;  // The latest one, for any slot.
-  std::string_view held_injection_point_;
+  Mutex file_mutex_;  // Taken before mutex_.
+  LocalSlotFile local_file_ GUARDED_BY(file_mutex_){options_.directory};
+  // The state machine calls the WAL, the database and the replicator under it, so it precedes their
+  // mutexes.
+  mutable Mutex mutex_;
+  SlotLimits limits_ GUARDED_BY(mutex_) = options_.limits;
+  slot::StateMachine state_machine_ GUARDED_BY(mutex_);
+  SlotEventLog event_log_ GUARDED_BY(mutex_){state_machine_};
+  // Where a slot that starts in this event starts.
+  transaction::SnapshotPtr event_snapshot_ GUARDED_BY(mutex_);
+  // The end of a record that may be published but is not applied.
+  Lsn applying_lsn_ GUARDED_BY(mutex_) = kMaxLsn;
+  std::map<std::string, std::shared_ptr<Counters>> counters_ GUARDED_BY(mutex_);
+  // Of all acquisitions.
+  std::map<const Acquisition*, ReaderHold> reader_holds_ GUARDED_BY(mutex_);
+  Lsn oldest_retired_lsn_ GUARDED_BY(mutex_) = kMaxLsn;  // Of the retained external values.
+  TimePoint oldest_retired_since_ GUARDED_BY(mutex_);
+  runtime::WaitQueue state_changed_ GUARDED_BY(mutex_);
+  std::set<int32_t> temporary_slot_owners_ GUARDED_BY(mutex_);
+  std::map<NodeId, TimePoint> unreachable_since_ GUARDED_BY(mutex_);
+  TimePoint available_since_ GUARDED_BY(mutex_);  // The end of the last outage.
+  TimePoint last_available_time_ GUARDED_BY(mutex_);
+  TimePoint release_announcement_time_ GUARDED_BY(mutex_);  // The latest one, for any slot.
+  std::string_view held_injection_point_ GUARDED_BY(mutex_);
 
   std::optional<runtime::Worker> maintenance_worker_;
 };

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "common/cache_line.h"
+
 namespace walshift::protocol {
 namespace {
 
@@ -224,6 +226,16 @@ void Connection::shrink_buffers() {
   if (output_.capacity() + encrypted_output_.capacity() > 2 * kMaxIdleBufferSize) [[unlikely]] {
     output_.shrink_to_fit();
     encrypted_output_.shrink_to_fit();
+  }
+}
+
+void Connection::prefetch_state() const {
+  prefetch_bytes(transport_.get());
+  prefetch_bytes(input_.data(), 2 * kCacheLineSize);
+  prefetch_bytes(output_.data(), kCacheLineSize);
+  if (tls_ != nullptr) {
+    prefetch_bytes(tls_.get());
+    prefetch_bytes(encrypted_output_.data(), kCacheLineSize);
   }
 }
 

@@ -94,6 +94,9 @@ class Connection {
   // Frees the buffers that have grown. Invalidates the last message.
   void shrink_buffers();
 
+  // Prefetches the memory that a short request and its response use.
+  void prefetch_state() const;
+
   // Callers append whole messages to this buffer.
   std::string& get_output() { return output_; }
   size_t get_unsent_size() const { return output_.size() + encrypted_output_.size() - sent_size_; }

@@ -185,7 +185,7 @@ FirstRequest read_first_request(Connection& connection, const runtime::TlsContex
 }
 
 bool authenticate_client(Connection& connection, const ScramVerifier& verifier, bool is_known_user,
-                         TimePoint deadline) {
+                         TimePoint deadline, std::span<const ScramVerifier> other_verifiers) {
   ChannelBinding binding{connection.compute_certificate_hash()};
   // A list of strings that ends with an empty one.
   std::string mechanisms;
@@ -208,7 +208,7 @@ bool authenticate_client(Connection& connection, const ScramVerifier& verifier, 
   write_authentication(connection, AuthenticationCode::kSaslContinue,
                        exchange.answer_first_message(first_message));
   const std::optional<std::string> signature =
-      exchange.answer_final_message(read_sasl_response(connection, deadline));
+      exchange.answer_final_message(read_sasl_response(connection, deadline), other_verifiers);
   if (!signature || !is_known_user) {
     return false;
   }

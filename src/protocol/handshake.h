@@ -63,7 +63,8 @@ void accept_link(Connection& connection, const LinkRequest& request, const runti
 
 // Returns whether the client knows the password. On success, AuthenticationOk is in the output
 // buffer. If `is_known_user` is false, the exchange looks the same as for a wrong password.
+// `other_verifiers` is as for ScramExchange::answer_final_message.
 bool authenticate_client(Connection& connection, const ScramVerifier& verifier, bool is_known_user,
-                         TimePoint deadline);
+                         TimePoint deadline, std::span<const ScramVerifier> other_verifiers = {});
 
 }  // namespace walshift::protocol

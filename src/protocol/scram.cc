@@ -52,7 +52,8 @@ std::string ScramExchange::answer_first_message(std::string_view message) {
   return response;
 }
 
-std::optional<std::string> ScramExchange::answer_final_message(std::string_view message) {
+std::optional<std::string> ScramExchange::answer_final_message(
+    std::string_view message, std::span<const ScramVerifier> other_verifiers) {
   const size_t proof_offset = message.rfind(",p=");
   std::string proof;
   if (proof_offset == std::string_view::npos ||
@@ -68,12 +69,17 @@ std::optional<std::string> ScramExchange::answer_final_message(std::string_view 
     throw_malformed("nonce does not match");
   }
 
-  std::string client_key = compute_hmac_sha256(verifier_.stored_key, transcript_);
-  std::ranges::transform(client_key, proof, client_key.begin(), std::bit_xor<char>());
-  if (!verifier_.matches_client_key(client_key)) {
+  const auto matches_proof = [&](const ScramVerifier& verifier) {
+    std::string client_key = compute_hmac_sha256(verifier.stored_key, transcript_);
+    std::ranges::transform(client_key, proof, client_key.begin(), std::bit_xor<char>());
+    return verifier.matches_client_key(client_key);
+  };
+  const auto other = std::ranges::find_if(other_verifiers, matches_proof);
+  const ScramVerifier& verifier = other != other_verifiers.end() ? *other : verifier_;
+  if (!matches_proof(verifier)) {
     return std::nullopt;
   }
-  return "v=" + absl::Base64Escape(compute_hmac_sha256(verifier_.server_key, transcript_));
+  return "v=" + absl::Base64Escape(compute_hmac_sha256(verifier.server_key, transcript_));
 }
 
 std::string generate_scram_nonce() { return absl::Base64Escape(generate_random_bytes(kNonceSize)); }

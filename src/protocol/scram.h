@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -29,8 +30,10 @@ class ScramExchange {
   // Returns the server-first-message.
   std::string answer_first_message(std::string_view message);
 
-  // Returns the server-final-message, or nullopt if the client's proof is wrong.
-  std::optional<std::string> answer_final_message(std::string_view message);
+  // Returns the server-final-message, or nullopt if the client's proof is wrong. It also accepts
+  // the passwords of `other_verifiers`, which have the first one's salt and iteration count.
+  std::optional<std::string> answer_final_message(
+      std::string_view message, std::span<const ScramVerifier> other_verifiers = {});
 
  private:
   const ScramVerifier& verifier_;

@@ -30,6 +30,9 @@ class Listener {
   // sessions that read a history which the primary lacks.
   virtual void on_reopen_required() = 0;
 
+  // Returns an LSN before which `recipient_id` needs no WAL. Runs like export_seed, just before it.
+  virtual Lsn find_seed_start_lsn(NodeId /*recipient_id*/) { return kInvalidLsn; }
+
   // Writes into the empty `output_directory`, laid out like a node's directory, the files from
   // which `recipient_id` can recover with this node's retained WAL. Unlike the callbacks, it runs
   // on the I/O pool, possibly concurrently, and may block and throw.

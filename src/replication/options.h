@@ -5,6 +5,7 @@
 
 #include "common/clock.h"
 #include "common/file.h"
+#include "common/rotating_secret.h"
 #include "consensus/membership.h"
 
 namespace walshift::runtime {
@@ -20,16 +21,24 @@ struct Options {
   // Includes this node, and applies until the WAL or a peer supplies the membership.
   std::vector<Member> members;
   uint64_t system_identifier = 0;
+<<<<<<< HEAD
   std::string peer_secret;
   std::string alternate_peer_secret;  // If not empty, a peer may prove this one instead.
   std::string client_address;         // Is announced to the peers, for PeerStatus.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::string peer_secret;
+  std::string client_address;                      // Is announced to the peers, for PeerStatus.
+=======
+  RotatingSecret peer_secret;
+  std::string client_address;                      // Is announced to the peers, for PeerStatus.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::shared_ptr<const runtime::TlsContext> tls;  // If null, all members must be on loopback.
   Path directory;                                  // Holds the file "vote". Must exist.
   Lsn committed_lsn = kInvalidLsn;  // Known to be committed, such as the row store's applied LSN.
   Duration heartbeat_interval = 100ms;
   Duration election_timeout = 1200ms;
-  uint64_t max_peer_wal_keep_size = uint64_t{4} << 30;  // Retained for members that lag.
-  uint64_t max_seed_rate = uint64_t{1} << 30;  // Bytes per second to a member that reseeds.
+  uint64_t max_peer_wal_keep_size = UINT64_MAX;  // Until Replicator::set_peer_wal_keep_size.
+  uint64_t max_seed_rate = uint64_t{1} << 30;    // Bytes per second to a member that reseeds.
 
   // Returns the oldest version that a peer may speak. The Replicator sets it.
   std::function<FormatVersion()> get_cluster_version = [] { return kFormatVersion1; };
@@ -42,6 +51,7 @@ struct Options {
 
   // See consensus::Environment. Must not block.
   std::function<TimePoint()> get_read_wait_start = [] { return kNoDeadline; };
+  std::function<bool()> has_cold_caches = [] { return false; };
 };
 
 // Returns the member of `options` with `id`. Throws F0000 if there is none.

@@ -24,6 +24,8 @@ class Receiver {
   // Returns the last error if every source of WAL has been failing for several seconds.
   std::optional<std::string> find_stall_cause() const;
 
+  const StreamProgress& get_progress() const { return progress_; }
+
  private:
   void run_stream();
   bool receive_from(NodeId source_id);
@@ -41,6 +43,7 @@ class Receiver {
   NodeId upstream_id_ = kNoNode;
   NodeId primary_id_ = kNoNode;
   std::shared_ptr<runtime::Task> stream_task_;
+  StreamProgress progress_;
   bool is_reseed_requested_ = false;
   bool is_reseeding_ = false;
   // The sources are tried only once, so a restart ends a repair for which none is intact.

@@ -5,8 +5,10 @@
 
 #include "common/arithmetic.h"
 #include "common/check.h"
+#include "common/codec.h"
 #include "common/crypto.h"
 #include "common/log.h"
+#include "common/mutex.h"
 #include "replication/address_verifier.h"
 #include "replication/commit_file.h"
 #include "replication/failure_log.h"
@@ -24,15 +26,22 @@ namespace {
 constexpr size_t kMaxHandshakeCount = 64;
 constexpr Duration kMembershipChangeTimeout = 10s;
 constexpr Duration kCommitSaveInterval = 1s;
+<<<<<<< HEAD
 constexpr Duration kDiskFullRetryInterval = 200ms;
 constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
+=======
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 // The first byte of a frame on a control channel.
 enum class ControlTag : char {
   kConsensus = 'c',
   kApplication = 'a',
   kClientAddress = 'd',
-  kHotSet = 'h'
+  kHotSet = 'h',
+  kStorageReport = 's',
+  kLowLagRequest = 'l'
 };
 
 consensus::Configuration make_configuration(const Options& options, uint64_t random_seed) {
@@ -83,6 +92,8 @@ class Replicator::Implementation final : private consensus::Environment {
  private:
   friend class Replicator;
 
+  const Status& get_status_on_loop() const { return read_as_only_writer(status_); }
+
   void start() {
     loop_.spawn([this] { run_timer(); });
     loop_.spawn([this] { run_acceptor(); });
@@ -98,7 +109,7 @@ class Replicator::Implementation final : private consensus::Environment {
     if (const auto lsn = find_unsaved_commit_lsn()) {
       commit_file_.save_lsn(*lsn);
     }
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     lease_expiry_ = consensus::kNever;
     status_.leadership = {.term = status_.leadership.term};
     is_stopped_ = true;
@@ -113,6 +124,7 @@ class Replicator::Implementation final : private consensus::Environment {
   bool is_inside_record(Lsn lsn) const override { return wal_.is_inside_record(lsn); }
   TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
   TimePoint get_read_wait_start() const override { return options_.get_read_wait_start(); }
+<<<<<<< HEAD
   bool is_disk_full() const override { return wal_.is_out_of_space(); }
   consensus::LinkQuality get_link_quality(NodeId peer_id) const override {
     return network_.get_link_quality(peer_id);
@@ -120,6 +132,13 @@ class Replicator::Implementation final : private consensus::Environment {
   consensus::DiskReport get_disk_report() const override {
     return {oldest_lsn_, usable_disk_size_};
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  consensus::LinkQuality get_link_quality(NodeId peer_id) const override {
+    return network_.get_link_quality(peer_id);
+  }
+  bool has_cold_caches() const override { return options_.has_cold_caches(); }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   consensus::ReplayProgress get_replay_progress() const override {
     return listener_.get_replay_progress();
   }
@@ -184,7 +203,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void publish_lease_expiry(TimePoint lease_expiry) override {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     lease_expiry_ = lease_expiry;
     status_changed_.notify_all();
   }
@@ -280,8 +299,10 @@ class Replicator::Implementation final : private consensus::Environment {
         case ChannelPurpose::kControl:
           return network_.serve_channel(std::move(*channel));
         case ChannelPurpose::kWalStream:
-          return send_wal_stream(*channel, wal_, commit_watermark_, options_.election_timeout);
+          return send_wal_stream(*channel, wal_, commit_watermark_, stream_pacer_,
+                                 options_.election_timeout, sent_streams_[channel->get_peer_id()]);
         case ChannelPurpose::kSeed:
+          runtime::pause_at_injection_point("seed_before_sending");
           check_caught_up();
           return send_seed(make_seed_transport(*channel), channel->get_peer_id(), options_, wal_,
                            commit_watermark_, listener_,
@@ -293,7 +314,12 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
+<<<<<<< HEAD
   // A primary has every commit, and its own first one may need the node that asks for the seed.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  // A forced or restored primary commits nothing until it has seeded another member.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void check_caught_up() const {
     if (!consensus_.is_primary() &&
         (catch_up_lsn_ == kInvalidLsn || commit_watermark_.get_lsn() < catch_up_lsn_)) {
@@ -304,7 +330,6 @@ class Replicator::Implementation final : private consensus::Environment {
 
   void handle_connection_change(const Channel& channel, bool is_connected) {
     const NodeId peer_id = channel.get_peer_id();
-    peer_incarnations_[peer_id] = channel.get_peer_incarnation();
     consensus_.set_peer_version(peer_id, channel.get_version());
     if (is_connected && channel.get_version() >= kFormatVersion2) {
       network_.send_frame(peer_id,
@@ -328,17 +353,49 @@ class Replicator::Implementation final : private consensus::Environment {
       return;
     }
     if (static_cast<ControlTag>(frame.front()) == ControlTag::kClientAddress) {
-      const std::lock_guard lock(mutex_);
+      const LockGuard lock(mutex_);
       client_addresses_[peer_id] = frame.substr(1);
       return;
+    }
+    if (static_cast<ControlTag>(frame.front()) == ControlTag::kStorageReport) {
+      const auto report = codec::decode<StorageReport>(frame.substr(1), "a storage report",
+                                                       sql_state::kProtocolViolation);
+      const LockGuard lock(mutex_);
+      storage_reports_[peer_id] = report;
+      return;
+    }
+    if (static_cast<ControlTag>(frame.front()) == ControlTag::kLowLagRequest) {
+      stream_pacer_.record_low_lag_request(peer_id, get_monotonic_time());
+      return request_low_lag();
     }
     if (static_cast<ControlTag>(frame.front()) != ControlTag::kConsensus) {
       throw Error(sql_state::kProtocolViolation, "control frame has unknown tag {}",
                   static_cast<uint8_t>(frame.front()));
     }
-    consensus_.handle_message(peer_id, consensus::decode_message(frame.substr(1)),
-                              get_monotonic_time());
+    const TimePoint now = get_monotonic_time();
+    consensus_.handle_message(peer_id, consensus::decode_message(frame.substr(1)), now);
+    if (consensus_.is_primary() && consensus_.get_membership().find_member(peer_id) != nullptr) {
+      const auto& report = consensus_.get_member_state(peer_id).progress.acknowledgment;
+      stream_pacer_.record_acknowledgment(
+          peer_id, report.flush_position.lsn,
+          report.is_voter && consensus_.get_membership().has_voter(peer_id), now);
+    }
     publish_changes();
+  }
+
+  // Thread-safe.
+  void request_low_lag() {
+    const TimePoint now = get_monotonic_time();
+    if (now < next_low_lag_request_time_.load()) {
+      return;
+    }
+    next_low_lag_request_time_ = now + StreamPacer::kLowLagDuration / 4;
+    loop_.post([this] {
+      if (network_.get_peer_version(get_status_on_loop().upstream_id) >= kFormatVersion2) {
+        network_.send_frame(get_status_on_loop().upstream_id,
+                            std::string(1, static_cast<char>(ControlTag::kLowLagRequest)));
+      }
+    });
   }
 
   void send_application_message(NodeId recipient_id, const std::string& payload) {
@@ -359,11 +416,11 @@ class Replicator::Implementation final : private consensus::Environment {
       } catch (const Error&) {
         exception = std::current_exception();
       }
-      const std::lock_guard lock(mutex_);
+      const LockGuard lock(mutex_);
       *result = exception;
       status_changed_.notify_all();
     });
-    std::unique_lock lock(mutex_);
+    UniqueLock lock(mutex_);
     status_changed_.wait_until(lock, [&] { return result->has_value(); });
     if (**result) {
       std::rethrow_exception(**result);
@@ -376,7 +433,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void run_membership_change(const std::function<void(TimePoint now)>& change) {
-    const Leadership leadership = status_.leadership;
+    const Leadership leadership = get_status_on_loop().leadership;
     if (!leadership.is_primary) {
       throw Error(sql_state::kReadOnlySqlTransaction, "only the primary can change the membership");
     }
@@ -384,7 +441,7 @@ class Replicator::Implementation final : private consensus::Environment {
       const TimePoint deadline = make_deadline(kMembershipChangeTimeout);
       while (!consensus_.can_change_membership(get_monotonic_time())) {
         runtime::sleep_for(options_.heartbeat_interval / 20);
-        if (status_.leadership != leadership || get_monotonic_time() > deadline) {
+        if (get_status_on_loop().leadership != leadership || get_monotonic_time() > deadline) {
           throw Error(state, "{}: the primary has no quorum or has stepped down", message);
         }
       }
@@ -404,10 +461,10 @@ class Replicator::Implementation final : private consensus::Environment {
     if (const auto duration = std::exchange(unreported_sync_duration_, std::nullopt)) {
       consensus_.handle_state_saved(*duration, get_monotonic_time());
     }
-    if (consensus_.get_membership() != status_.membership) {
+    if (consensus_.get_membership() != get_status_on_loop().membership) {
       publish_membership();
       update_contacts();
-      log_info("members are {}", format_membership(status_.membership));
+      log_info("members are {}", format_membership(get_status_on_loop().membership));
     }
     if (consensus_.is_removed() && !std::exchange(is_removed_, true)) {
       log_warning("this node has been removed from the cluster");
@@ -421,13 +478,19 @@ class Replicator::Implementation final : private consensus::Environment {
     const Leadership leadership{consensus_.get_term(), consensus_.get_primary_id(),
                                 consensus_.is_primary()};
     const NodeId upstream_id = consensus_.get_upstream_id();
-    const bool has_leadership_changed = leadership != status_.leadership;
+    const bool has_leadership_changed = leadership != get_status_on_loop().leadership;
     if (has_leadership_changed) {
       network_.set_has_primary(leadership.primary_id != kNoNode);
       update_contacts();
     }
+<<<<<<< HEAD
     if (has_leadership_changed || upstream_id != upstream_id_) {
       upstream_id_ = upstream_id;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    if (has_leadership_changed || upstream_id != status_.upstream_id) {
+=======
+    if (has_leadership_changed || upstream_id != get_status_on_loop().upstream_id) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       if (upstream_id != kNoNode) {
         log_info("upstream is {}", get_member(options_, upstream_id).name);
       }
@@ -441,6 +504,7 @@ class Replicator::Implementation final : private consensus::Environment {
     catch_up_lsn_.store(consensus_.get_catch_up_lsn(), std::memory_order_release);
     is_reseeding_ = receiver_.is_reseeding();
     advance_peer_hold();
+    stream_pacer_.set_required_count(consensus_.count_required_receivers(), get_monotonic_time());
     const bool is_recovering = consensus_.is_recovering() && leadership.term > 0;
     if (std::exchange(is_recovering_, is_recovering) != is_recovering) {
       log_info("{}", is_recovering
@@ -467,7 +531,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void publish_status(const Leadership& leadership, NodeId upstream_id) {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     if (std::exchange(status_.leadership, leadership) != leadership) {
       status_changed_.notify_all();
     }
@@ -477,8 +541,25 @@ class Replicator::Implementation final : private consensus::Environment {
     status_.has_backlog = consensus_.has_backlog();
     heartbeat_commit_lsn_ = consensus_.get_heartbeat_commit_lsn();
     for (PeerStatus& peer : status_.peers) {
+      const StandbyProgress progress =
+          leadership.is_primary ? advance_progress(peer) : StandbyProgress();
       peer = make_peer_status(peer.id);
+      peer.progress = progress;
     }
+    status_.received_stream = receiver_.get_progress();
+  }
+
+  StandbyProgress advance_progress(const PeerStatus& peer) {
+    const auto& report = consensus_.get_member_state(peer.id).progress;
+    StandbyProgress progress = peer.progress;
+    progress.stream = sent_streams_[peer.id];
+    progress.replay_lsn = report.acknowledgment.applied_lsn;
+    progress.reply_time = report.acknowledged_at;
+    progress.flush_lag.add_report(report.acknowledgment.flush_position.lsn, progress.reply_time);
+    progress.replay_lag.add_report(progress.replay_lsn, progress.reply_time);
+    progress.flush_lag.add_sample(wal_.get_flush_watermark().get_lsn());
+    progress.replay_lag.add_sample(wal_.get_flush_watermark().get_lsn());
+    return progress;
   }
 
   void publish_problems() {
@@ -498,6 +579,7 @@ class Replicator::Implementation final : private consensus::Environment {
     } else {
       problems.push_back(describe_problem(*wait));
     }
+<<<<<<< HEAD
     const std::optional<std::string> stall_cause = receiver_.find_stall_cause();
     if (stall_cause) {
       problems.push_back(describe_stalled_stream(*stall_cause));
@@ -517,6 +599,13 @@ class Replicator::Implementation final : private consensus::Environment {
     if (problems != status_.problems) {
       const std::lock_guard lock(mutex_);
       status_.is_stream_stalled = stall_cause.has_value();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    if (problems != status_.problems) {
+      const std::lock_guard lock(mutex_);
+=======
+    if (problems != get_status_on_loop().problems) {
+      const LockGuard lock(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       status_.problems = std::move(problems);
       lacks_quorum_ = lacks_quorum;
       status_changed_.notify_all();
@@ -526,6 +615,7 @@ class Replicator::Implementation final : private consensus::Environment {
   PeerStatus make_peer_status(NodeId id) {
     const consensus::MemberState& member = consensus_.get_member_state(id);
     const consensus::Acknowledgment& report = member.progress.acknowledgment;
+<<<<<<< HEAD
     return {id,
             member.is_connected,
             peer_incarnations_[id],
@@ -533,6 +623,16 @@ class Replicator::Implementation final : private consensus::Environment {
             report.upstream_id,
             member.version,
             report.disk};
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    return {id,
+            member.is_connected,
+            peer_incarnations_[id],
+            report.flush_position.lsn,
+            report.upstream_id,
+            member.version};
+=======
+    return {id, member.is_connected, report.flush_position.lsn, report.upstream_id, member.version};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   void update_contacts() {
@@ -543,7 +643,7 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void publish_membership() {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     status_.membership = consensus_.get_membership();
     // After a power loss, other voters supply a commit that one disk has dropped as a torn write.
     wal_.set_marker_sync(std::ranges::count(status_.membership.members,
@@ -560,11 +660,11 @@ class Replicator::Implementation final : private consensus::Environment {
   void advance_peer_hold() {
     const Lsn commit_lsn = commit_watermark_.get_lsn();
     Lsn needed_lsn = commit_lsn;
-    for (const Member& member : status_.membership.members) {
+    for (const Member& member : get_status_on_loop().membership.members) {
       needed_lsn = std::min(needed_lsn, consensus_.get_member_state(member.id).durable_lsn);
     }
     peer_hold_->advance_to(commit_lsn -
-                           std::min(commit_lsn - needed_lsn, options_.max_peer_wal_keep_size));
+                           std::min(commit_lsn - needed_lsn, peer_wal_keep_size_.load()));
   }
 
   Options options_;  // Only the loop may use `members`, which it keeps current.
@@ -573,15 +673,21 @@ class Replicator::Implementation final : private consensus::Environment {
   Listener& listener_;
   const std::string configured_address_ = get_member(options_, options_.node_id).peer_address;
   CommitFile commit_file_;
+<<<<<<< HEAD
   std::atomic<bool> is_stopping_ = false;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  std::atomic<uint64_t> peer_wal_keep_size_ = options_.max_peer_wal_keep_size;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
-  // Published to other threads. The loop writes status_ under mutex_ and reads it without.
+  // Published to other threads.
   runtime::Watermark commit_watermark_;
   std::atomic<Lsn> catch_up_lsn_ = kInvalidLsn;
   std::atomic<bool> is_reseeding_ = false;
   std::atomic<Lsn> oldest_lsn_ = kMaxLsn;
   std::atomic<uint64_t> usable_disk_size_ = UINT64_MAX;
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
+<<<<<<< HEAD
   std::mutex mutex_;
   bool lacks_quorum_ = false;
   Lsn heartbeat_commit_lsn_ = kInvalidLsn;
@@ -589,9 +695,26 @@ class Replicator::Implementation final : private consensus::Environment {
   Status status_;
   std::map<NodeId, std::string> client_addresses_;
   bool is_stopped_ = false;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::mutex mutex_;
+  runtime::WaitQueue status_changed_;
+  Status status_;
+  std::map<NodeId, std::string> client_addresses_;
+  bool is_stopped_ = false;
+=======
+  std::atomic<TimePoint> next_low_lag_request_time_ = consensus::kNever;
+  Mutex mutex_;
+  runtime::WaitQueue status_changed_ GUARDED_BY(mutex_);
+  Status status_ GUARDED_BY(mutex_);
+  std::map<NodeId, std::string> client_addresses_ GUARDED_BY(mutex_);
+  std::map<NodeId, StorageReport> storage_reports_ GUARDED_BY(mutex_);
+  bool is_stopped_ GUARDED_BY(mutex_) = false;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // Only for the loop's thread.
   const std::unique_ptr<wal::RetentionHold> peer_hold_;
+  std::map<NodeId, StreamProgress> sent_streams_;
+  StreamPacer stream_pacer_;
   runtime::EventLoop loop_{"replication"};
   runtime::Listener socket_listener_;
   WitnessFile witness_file_;
@@ -611,8 +734,13 @@ class Replicator::Implementation final : private consensus::Environment {
   bool is_own_address_verified_ = false;
   std::optional<Problem> address_problem_;
   TimePoint disk_wait_deadline_ = kNoDeadline;  // When the current DiskWait becomes a problem.
+<<<<<<< HEAD
   TimePoint quorum_deadline_ = kNoDeadline;     // The same for a primary's expired lease.
   std::map<NodeId, Incarnation> peer_incarnations_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::map<NodeId, Incarnation> peer_incarnations_;
+=======
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   size_t handshake_count_ = 0;
   runtime::HandshakeQueue handshakes_;
   FailureLog accept_failure_log_;
@@ -645,7 +773,7 @@ bool Replicator::wait_for_lease() const {
   if (has_lease()) [[likely]] {
     return true;
   }
-  std::unique_lock lock(implementation_->mutex_);
+  UniqueLock lock(implementation_->mutex_);
   const Leadership& leadership = implementation_->status_.leadership;
   const Term term = leadership.term;
   const auto is_deposed = [&] { return !leadership.is_primary || leadership.term != term; };
@@ -674,21 +802,43 @@ void Replicator::continue_transfer() {
   });
 }
 
+<<<<<<< HEAD
 void Replicator::set_disk_report(const consensus::DiskReport& report) {
   implementation_->oldest_lsn_ = report.oldest_lsn;
   implementation_->usable_disk_size_ = report.usable_size;
 }
 
 void Replicator::release_peer_wal() {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+void Replicator::release_peer_wal() {
+=======
+void Replicator::set_peer_wal_keep_size(uint64_t size) {
+  implementation_->peer_wal_keep_size_ = size;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   const Lsn commit_lsn = get_commit_watermark().get_lsn();
-  implementation_->peer_hold_->advance_to(subtract_saturating(commit_lsn, kMinPeerWalKeepSize));
+  implementation_->peer_hold_->advance_to(subtract_saturating(commit_lsn, size));
+}
+
+uint64_t Replicator::get_peer_wal_keep_size() const { return implementation_->peer_wal_keep_size_; }
+
+void Replicator::announce_storage(StorageReport report) {
+  Implementation& state = *implementation_;
+  state.loop_.post([&state, frame = static_cast<char>(ControlTag::kStorageReport) +
+                                    codec::encode(report, kFormatVersion2)] {
+    for (const PeerStatus& peer : state.get_status_on_loop().peers) {
+      if (state.network_.get_peer_version(peer.id) >= kFormatVersion2) {
+        state.network_.send_frame(peer.id, frame);
+      }
+    }
+  });
 }
 
 Status Replicator::get_status() const {
-  const std::lock_guard lock(implementation_->mutex_);
+  const LockGuard lock(implementation_->mutex_);
   Status status = implementation_->status_;
   for (PeerStatus& peer : status.peers) {
     peer.client_address = implementation_->client_addresses_[peer.id];
+    peer.storage = implementation_->storage_reports_[peer.id];
   }
   return status;
 }
@@ -697,6 +847,7 @@ Incarnation Replicator::get_incarnation() const { return implementation_->incarn
 
 bool Replicator::promote(TimePoint deadline) {
   Implementation& state = *implementation_;
+<<<<<<< HEAD
   std::unique_lock lock(state.mutex_);
   const auto is_finished = [&] { return state.status_.leadership.is_primary || state.is_stopped_; };
   // A successor accepts no writes until it has applied its backlog, so that must be short.
@@ -704,6 +855,15 @@ bool Replicator::promote(TimePoint deadline) {
   Lsn target_lsn = kInvalidLsn;
   TimePoint target_expiry;
   bool is_caught_up = false;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::unique_lock lock(state.mutex_);
+  const auto is_finished = [&] { return state.status_.leadership.is_primary || state.is_stopped_; };
+=======
+  UniqueLock lock(state.mutex_);
+  const auto is_finished = [&]() REQUIRES(state.mutex_) {
+    return state.status_.leadership.is_primary || state.is_stopped_;
+  };
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   do {
     const Lsn applied_lsn = state.listener_.get_replay_progress().applied_lsn;
     const bool is_expired = get_monotonic_time() >= target_expiry;
@@ -732,10 +892,11 @@ void Replicator::force_election() {
   });
 }
 
-void Replicator::send_backup(std::function<void(std::string_view frame)> write_frame) {
+void Replicator::send_backup(std::function<void(std::string_view frame)> write_frame,
+                             std::function<void(const Path& export_directory)> edit_export) {
   Implementation& state = *implementation_;
-  send_seed({.write_frame = std::move(write_frame)}, kNoNode, state.options_, state.wal_,
-            state.commit_watermark_, state.listener_);
+  send_seed({.write_frame = std::move(write_frame), .edit_export = std::move(edit_export)}, kNoNode,
+            state.options_, state.wal_, state.commit_watermark_, state.listener_);
 }
 
 void Replicator::add_member(Member member) {
@@ -752,12 +913,6 @@ void Replicator::remove_member(std::string name) {
   });
 }
 
-void Replicator::send_message(NodeId recipient_id, std::string payload) {
-  implementation_->loop_.post([this, recipient_id, payload = std::move(payload)] {
-    implementation_->send_application_message(recipient_id, payload);
-  });
-}
-
 void Replicator::send_hot_set_message(NodeId peer_id, const std::string& payload) {
   Implementation& state = *implementation_;
   state.loop_.post([&state, peer_id, frame = static_cast<char>(ControlTag::kHotSet) + payload] {
@@ -767,7 +922,10 @@ void Replicator::send_hot_set_message(NodeId peer_id, const std::string& payload
   });
 }
 
+void Replicator::request_low_lag() { implementation_->request_low_lag(); }
+
 void Replicator::send_to_primary(std::string payload) {
+  request_low_lag();  // The reply arrives in the WAL.
   implementation_->loop_.post([this, payload = std::move(payload)] {
     implementation_->send_application_message(implementation_->consensus_.get_primary_id(),
                                               payload);

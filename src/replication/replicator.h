@@ -54,8 +54,12 @@ class Replicator {
   // Sets what this node's next acknowledgments report. Lock-free.
   void set_disk_report(const consensus::DiskReport& report);
 
-  // Stops retaining the WAL of members that lag far behind, to free disk space. They will reseed.
-  void release_peer_wal();
+  // Limits the WAL that is retained for members that lag. One that lags more will reseed.
+  void set_peer_wal_keep_size(uint64_t size);
+  uint64_t get_peer_wal_keep_size() const;
+
+  // Sends `report` to the peers, for their PeerStatus. Does not block.
+  void announce_storage(StorageReport report);
 
   Status get_status() const;
   Incarnation get_incarnation() const;
@@ -71,20 +75,24 @@ class Replicator {
   // Call it when the result of Options::prepare_transfer has become true. Does not block.
   void continue_transfer();
 
-  // Passes a seed (reseed.h) to `write_frame`. Blocks the calling task.
-  void send_backup(std::function<void(std::string_view frame)> write_frame);
+  // Sends a seed; see SeedTransport (reseed.h). Blocks the calling task.
+  void send_backup(std::function<void(std::string_view frame)> write_frame,
+                   std::function<void(const Path& export_directory)> edit_export);
 
   // Both block the calling task until the change has committed. They throw 25006 on a standby, and
   // 08007 if the outcome is unknown. The primary gives a new member its vote when it has caught up.
   void add_member(Member member);
   void remove_member(std::string name);
 
-  // Sends without blocking. Messages to one node, which may be this one, can be lost but are
+  // Sends without blocking. Messages to one primary, which may be this node, can be lost but are
   // neither reordered nor duplicated.
-  void send_message(NodeId recipient_id, std::string payload);
   void send_to_primary(std::string payload);
 
-  // Like send_message, for Listener::on_hot_set_message_received. A peer of version 1 gets none.
+  // A standby's consumers call this whenever they read, so that its upstream delays WAL less
+  // (stream_pacer.h). Does not block.
+  void request_low_lag();
+
+  // Like send_to_primary, for Listener::on_hot_set_message_received. A peer of version 1 gets none.
   void send_hot_set_message(NodeId peer_id, const std::string& payload);
 
  private:

@@ -268,10 +268,17 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
     std::error_code error;  // install_seed removes what remains.
     run_blocking([&] { fs::remove_all(output_directory, error); });
   };
+  run_file_operation([&] {
+    if (const Lsn lsn = listener.find_seed_start_lsn(recipient_id); lsn > hold->get_lsn()) {
+      wal.visit_record_before(
+          lsn, [&](const wal::Record& record) { hold->advance_to(record.start_lsn); });
+    }
+  });
   Manifest manifest{hold->get_lsn(), wal.get_term_history()};
   run_file_operation([&] {
     fs::create_directories(output_directory);
     listener.export_seed(output_directory, recipient_id);
+    transport.edit_export(output_directory);
     manifest.file_sizes = list_file_sizes(output_directory);
   });
   manifest.wal_size = end_watermark.get_lsn() - manifest.start_lsn;
@@ -306,7 +313,7 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
 ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
                           const std::function<void(const wal::Wal& seed_wal)>& accept_seed) {
   const Manifest manifest = decode_manifest(transport.read_frame());
-  const Path seed_directory = directory / kPartialSeedDirectory;
+  const Path seed_directory = get_partial_seed_directory(directory);
   run_file_operation([&] {
     fs::create_directories(seed_directory);
     for (const auto& [path, size] : list_file_sizes(seed_directory)) {
@@ -320,13 +327,11 @@ ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
     reused_size += receive_file(transport, seed_directory / path, size);
   }
   const Lsn end_lsn = receive_wal(transport, seed_directory / "wal", manifest, accept_seed);
-  run_file_operation([&] {
-    fs::rename(seed_directory, directory / kCompleteSeedDirectory);
-    sync_directory(directory);
-  });
+  run_file_operation([&] { complete_seed(directory); });
   return {end_lsn, reused_size};
 }
 
+<<<<<<< HEAD
 void mark_seed_as_repair(const Path& directory) {
   run_file_operation([&] { write_file_atomically(directory / kRepairMarkerName, ""); });
 }
@@ -344,6 +349,14 @@ void discard_partial_seed(const Path& directory) {
     fs::rename(directory / kPartialSeedDirectory, discarded_directory, error);
     run_blocking([&] { fs::remove_all(discarded_directory, error); });
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+Path get_partial_seed_directory(const Path& directory) { return directory / kPartialSeedDirectory; }
+
+void complete_seed(const Path& directory) {
+  fs::rename(get_partial_seed_directory(directory), directory / kCompleteSeedDirectory);
+  sync_directory(directory);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 Path get_witness_stamp_path(const Path& directory) {

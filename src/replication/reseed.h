@@ -6,8 +6,8 @@
 #include "replication/listener.h"
 #include "wal/wal.h"
 
-// Reseeding replaces a node's data with a seed: the files that a peer's Listener exports, and all
-// committed WAL that the peer retains. The seed is downloaded beside the old data while the node
+// Reseeding replaces a node's data with a seed: the files that a peer's Listener exports, and the
+// committed WAL that they need. The seed is downloaded beside the old data while the node
 // runs, and installed when it next opens. The node's WAL must be in the subdirectory "wal".
 namespace walshift::replication {
 
@@ -17,6 +17,8 @@ struct SeedTransport {
   // The result is valid until the next call.
   std::function<std::string_view()> read_frame = [] { return std::string_view(); };
   std::function<void(std::string_view)> write_frame = [](std::string_view) {};
+  // May add and remove exported files before the source lists them. Runs on the I/O pool.
+  std::function<void(const Path& export_directory)> edit_export = [](const Path&) {};
 };
 
 // `channel` must outlive the result.
@@ -51,6 +53,10 @@ std::map<Path, uint64_t> list_file_sizes(const Path& directory);
 
 // Throws 08P01 if `relative_path` could leave the directory of its seed.
 void check_seed_path(const Path& relative_path);
+
+// Returns where a seed for the node's `directory` is assembled, and makes that seed installable.
+Path get_partial_seed_directory(const Path& directory);
+void complete_seed(const Path& directory);
 
 // Moves a complete seed, if there is one, into `directory`, and removes leftover exports. Call it
 // with the directory locked, before anything in it is opened. Safe to repeat after a crash.

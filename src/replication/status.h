@@ -2,7 +2,12 @@
 
 #include "common/problem.h"
 #include "consensus/membership.h"
+<<<<<<< HEAD
 #include "consensus/messages.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "replication/lag_meter.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::replication {
 
@@ -17,16 +22,55 @@ struct Leadership {
 // Identifies one run of a node's process. Random and never 0; compare only for equality.
 using Incarnation = uint64_t;
 
+// One end of a WAL stream. All zero while the stream is not open.
+struct StreamProgress {
+  WallTime start_time = 0;
+  Lsn start_lsn = kInvalidLsn;
+  Lsn end_lsn = kInvalidLsn;
+  WallTime end_time = 0;      // When `end_lsn` last advanced.
+  WallTime message_time = 0;  // Also counts keepalives.
+
+  void record_message(Lsn lsn, size_t record_size) {
+    message_time = get_wall_time();
+    if (start_time == 0) {
+      start_time = message_time;
+      start_lsn = lsn - record_size;
+    }
+    if (std::exchange(end_lsn, lsn) != lsn) {
+      end_time = message_time;
+    }
+  }
+};
+
+// What the primary shows of a standby in pg_stat_replication.
+struct StandbyProgress {
+  StreamProgress stream;  // Only if this node is its upstream.
+  Lsn replay_lsn = kInvalidLsn;
+  TimePoint reply_time;
+  LagMeter flush_lag;
+  LagMeter replay_lag;
+};
+
+// What each member of version 2 regularly tells the others about its disk and its archive.
+struct StorageReport {
+  uint64_t usable_size = UINT64_MAX;  // The disk space that large transactions may use.
+  Lsn applied_lsn = kInvalidLsn;      // When usable_size was measured.
+  Lsn unarchived_lsn = kMaxLsn;       // Its archive needs the WAL from here; kMaxLsn without one.
+
+  auto get_fields() { return std::tie(usable_size, applied_lsn, unarchived_lsn); }
+};
+
 struct PeerStatus {
   NodeId id = kNoNode;
   bool is_reachable = false;
-  Incarnation incarnation = 0;  // 0 until the first contact.
   // The peer's latest report. Known only on the primary.
   Lsn flush_lsn = kInvalidLsn;
   NodeId upstream_id = kNoNode;
   FormatVersion version = kFormatVersion1;  // Negotiated by the latest connection.
   consensus::DiskReport disk;               // From the latest report.
   std::string client_address;               // Empty until the peer has announced it.
+  StandbyProgress progress;
+  StorageReport storage;  // The last one, also of an unreachable peer.
 };
 
 struct Status {
@@ -37,8 +81,13 @@ struct Status {
   std::vector<PeerStatus> peers;   // Exactly the other members of `membership`.
   bool is_stream_stalled = false;  // One of the problems.
   std::vector<Problem> problems;
+<<<<<<< HEAD
   bool is_primary_disk_full = false;
   bool has_backlog = false;  // This standby has yet to receive WAL that is committed.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  StreamProgress received_stream;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::replication

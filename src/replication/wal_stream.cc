@@ -1,6 +1,7 @@
 #include "replication/wal_stream.h"
 
-#include "common/checksum.h"
+#include <absl/cleanup/cleanup.h>
+
 #include "common/log.h"
 #include "consensus/validation.h"
 
@@ -11,8 +12,11 @@ using runtime::Watermark;
 
 // Small enough that copying and checksumming a batch does not delay heartbeats.
 constexpr size_t kMaxBatchSize = size_t{256} << 10;
+// A backlog of this size is not delayed: a larger frame would save little.
+constexpr size_t kMaxDelayedSize = size_t{128} << 10;
 // Bounds the memory of a receiver whose disk is slower than the network.
 constexpr size_t kMaxUnflushedSize = size_t{16} << 20;
+constexpr Duration kPausePollInterval = 20ms;
 
 enum class FrameKind : uint8_t {
   kBatch,
@@ -26,10 +30,6 @@ Error make_mismatch_error(const Channel& channel, wal::LogPosition position) {
   return {sql_state::kObjectNotInPrerequisiteState,
           "this node and node id {} have different records of term {} before {}",
           channel.get_peer_id(), position.term, format_lsn(position.lsn)};
-}
-
-uint64_t compute_record_checksum(const wal::Record& record) {
-  return compute_checksum(record.payload, static_cast<uint64_t>(record.type));
 }
 
 // Where the receiver's log ends. If all nodes return to a snapshot, they use its next term again,
@@ -86,11 +86,14 @@ bool matches_last_record(const wal::Wal& wal, const StreamRequest& request) {
 class Sender {
  public:
   Sender(Channel& channel, const wal::Wal& wal, const Watermark& commit_watermark,
-         Duration idle_timeout)
+         StreamPacer& pacer, Duration idle_timeout, StreamProgress& progress)
       : channel_(channel),
         wal_(wal),
         commit_watermark_(commit_watermark),
-        idle_timeout_(idle_timeout) {}
+        idle_timeout_(idle_timeout),
+        progress_(progress),
+        schedule_(pacer, channel.get_peer_id(),
+                  [&task = runtime::Task::get_current()] { task.unpark(); }) {}
 
   // Returns only if the receiver's last record is not this log's.
   void run(const StreamRequest& request) {
@@ -108,18 +111,27 @@ class Sender {
           return;
         }
       }
+      const TimePoint now = get_monotonic_time();
+      if (is_start_verified && wait_for_schedule(insert_lsn, commit_lsn, now)) {
+        continue;
+      }
       // There is no batch while this node, a standby, is behind the receiver or diverges from it.
       const auto batch = is_start_verified
                              ? wal_.read_batch_after(position_, kMaxLsn, kMaxBatchSize)
                              : std::nullopt;
       if (batch && !batch->bytes.empty()) {
         position_ = validate_records(position_, batch->bytes);
-        send_batch(batch->bytes, std::min(commit_lsn, position_.lsn));
+        schedule_.record_sent_records(std::max(insert_lsn, position_.lsn), now);
+        const bool is_update =
+            schedule_.try_begin_update(now) || position_.lsn - sent_commit_lsn_ >= kMaxBatchSize;
+        send_batch(batch->bytes,
+                   is_update ? std::min(commit_lsn, position_.lsn) : sent_commit_lsn_);
         task.yield();
         continue;
       }
       const Lsn shared_commit_lsn = batch ? std::min(commit_lsn, position_.lsn) : sent_commit_lsn_;
       if (shared_commit_lsn > sent_commit_lsn_ || get_monotonic_time() >= keepalive_deadline_) {
+        schedule_.try_begin_update(now);
         send_batch({}, shared_commit_lsn);
       }
       const Watermark::Alarm insert_alarm(wal_.get_insert_watermark(), insert_lsn + 1);
@@ -129,6 +141,24 @@ class Sender {
   }
 
  private:
+  // Returns false, without waiting, if there is nothing to send or the next frame is due.
+  bool wait_for_schedule(Lsn insert_lsn, Lsn commit_lsn, TimePoint now) {
+    const bool has_records = insert_lsn > position_.lsn;
+    const TimePoint due_time =
+        has_records ? schedule_.get_record_time(now) : schedule_.get_update_time(now);
+    if (now >= due_time || (has_records ? insert_lsn - position_.lsn >= kMaxDelayedSize
+                                        : commit_lsn <= sent_commit_lsn_)) {
+      return false;
+    }
+    // While records are delayed, their successors need not wake this thread.
+    std::optional<Watermark::Alarm> insert_alarm;
+    if (!has_records) {
+      insert_alarm.emplace(wal_.get_insert_watermark(), insert_lsn + 1);
+    }
+    runtime::Task::get_current().park(due_time);
+    return true;
+  }
+
   void send_batch(std::string_view records, Lsn commit_lsn) {
     header_.clear();
     ByteWriter writer(header_);
@@ -137,6 +167,7 @@ class Sender {
     writer.write_fixed(position_.term);
     channel_.write_frame(header_, records, idle_timeout_);
     sent_commit_lsn_ = commit_lsn;
+    progress_.record_message(position_.lsn, records.size());
     keepalive_deadline_ = make_deadline(idle_timeout_ / 3);
   }
 
@@ -144,6 +175,8 @@ class Sender {
   const wal::Wal& wal_;
   const Watermark& commit_watermark_;
   const Duration idle_timeout_;
+  StreamProgress& progress_;
+  StreamPacer::Stream schedule_;
   wal::LogPosition position_;
   Lsn sent_commit_lsn_ = kInvalidLsn;
   TimePoint keepalive_deadline_;
@@ -171,12 +204,21 @@ wal::LogPosition validate_records(wal::LogPosition previous, std::string_view re
 }
 
 void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& commit_watermark,
+<<<<<<< HEAD
                      Duration idle_timeout) {
   const StreamRequest request =
       decode_request(channel.read_frame(idle_timeout), channel.get_version());
+||||||| f3cb858 (Restore the tree of 0.2.0)
+                     Duration idle_timeout) {
+  const StreamRequest request = decode_request(channel.read_frame(idle_timeout));
+=======
+                     StreamPacer& pacer, Duration idle_timeout, StreamProgress& progress) {
+  const absl::Cleanup reset_progress = [&progress] { progress = {}; };
+  const StreamRequest request = decode_request(channel.read_frame(idle_timeout));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   FrameKind kind = FrameKind::kLogMismatch;
   try {
-    Sender(channel, wal, commit_watermark, idle_timeout).run(request);
+    Sender(channel, wal, commit_watermark, pacer, idle_timeout, progress).run(request);
   } catch (const Error& error) {
     // The receiver reseeds, which a transient failure must not cause.
     if (error.get_state() != sql_state::kUndefinedFile &&
@@ -192,8 +234,17 @@ void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& com
   }
 }
 
+<<<<<<< HEAD
 bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
                         Duration idle_timeout, const std::function<bool(size_t)>& should_stop) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
+                        Duration idle_timeout) {
+=======
+void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
+                        Duration idle_timeout, StreamProgress& progress) {
+  const absl::Cleanup reset_progress = [&progress] { progress = {}; };
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   wal::LogPosition position = wal.get_insert_position();
   channel.write_frame(encode_request(wal, position, channel.get_version()), {}, idle_timeout);
   while (true) {
@@ -227,12 +278,16 @@ bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& c
                   format_lsn(position.lsn));
     }
     position = end;
+    progress.record_message(end.lsn, records.size());
     consensus.advance_commit_lsn(std::min(commit_lsn, end.lsn));
     if (should_stop(records.size())) {
       return true;
     }
     if (end.lsn > kMaxUnflushedSize) {
       wal.get_flush_watermark().wait_for(end.lsn - kMaxUnflushedSize);
+    }
+    while (wal.is_replication_paused()) [[unlikely]] {
+      runtime::sleep_for(kPausePollInterval);
     }
     if (records.size() >= kMaxBatchSize / 8) {
       runtime::Task::get_current().yield();

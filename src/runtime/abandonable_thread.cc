@@ -4,6 +4,8 @@
 #include <thread>
 
 #include "common/core_count.h"
+#include "common/mutex.h"
+#include "runtime/background_job.h"
 #include "runtime/crash_report.h"
 #include "runtime/task.h"
 #include "runtime/wait.h"
@@ -14,41 +16,69 @@ namespace {
 
 constexpr int kNiceValue = 10;
 
-struct Computations {
-  std::mutex mutex;
-  WaitQueue ended;
-  size_t running_count = 0;
+// Must never be destroyed, because its threads are detached.
+struct ThreadGroup {
+  const char* thread_name;
+  size_t max_running_count;
+  Mutex mutex;
+  WaitQueue ended GUARDED_BY(mutex);
+  size_t running_count GUARDED_BY(mutex) = 0;
 };
 
-}  // namespace
-
-void run_abandonable(std::function<void()> function) {
-  // Never destroyed, because the threads are detached.
-  static Computations* const computations = new Computations;
+void run_in_group(ThreadGroup* group, std::function<void()> function) {
   const auto outcome = std::make_shared<std::optional<std::exception_ptr>>();
+<<<<<<< HEAD
   std::unique_lock lock(computations->mutex);
   computations->ended.wait_until(lock,
                                  [] { return computations->running_count < get_core_count(); });
   start_thread([outcome, function = std::move(function)] {
     set_thread_name("computation");
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::unique_lock lock(computations->mutex);
+  computations->ended.wait_until(lock,
+                                 [] { return computations->running_count < get_core_count(); });
+  std::thread([outcome, function = std::move(function)] {
+    set_thread_name("computation");
+=======
+  UniqueLock lock(group->mutex);
+  group->ended.wait_until(lock, [&]() REQUIRES(group->mutex) {
+    return group->running_count < group->max_running_count;
+  });
+  std::thread([group, outcome, function = std::move(function)] {
+    set_thread_name(group->thread_name);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     const SignalStack signal_stack;
-    setpriority(PRIO_PROCESS, gettid(), kNiceValue);
     std::exception_ptr exception;
     try {
       function();
     } catch (...) {
       exception = std::current_exception();
     }
-    const std::lock_guard guard(computations->mutex);
+    const LockGuard guard(group->mutex);
     *outcome = std::move(exception);
-    --computations->running_count;
-    computations->ended.notify_all();
+    --group->running_count;
+    group->ended.notify_all();
   }).detach();
-  ++computations->running_count;
-  computations->ended.wait_until(lock, [&] { return outcome->has_value(); });
+  ++group->running_count;
+  group->ended.wait_until(lock, [&] { return outcome->has_value(); });
   if (**outcome) {
     std::rethrow_exception(**outcome);
   }
+}
+
+}  // namespace
+
+void run_abandonable(std::function<void()> function) {
+  static auto* const group = new ThreadGroup{"computation", get_core_count()};
+  run_in_group(group, [function = std::move(function)] {
+    setpriority(PRIO_PROCESS, gettid(), kNiceValue);
+    function();
+  });
+}
+
+void run_abandonable_io(std::function<void()> function) {
+  static auto* const group = new ThreadGroup{"abandonable-io", SIZE_MAX};
+  run_in_group(group, std::move(function));
 }
 
 }  // namespace walshift::runtime

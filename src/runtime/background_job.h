@@ -23,4 +23,8 @@ class BackgroundJob {
   const std::shared_ptr<State> state_;
 };
 
+// Like run_abandonable, for file operations that can hang, as on a network file system. They do not
+// count toward its limit, and have the normal priority.
+void run_abandonable_io(std::function<void()> function);
+
 }  // namespace walshift::runtime

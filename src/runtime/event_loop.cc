@@ -8,20 +8,43 @@
 
 namespace walshift::runtime {
 
-class EventLoop::Coroutine final : public Task {
+namespace {
+
+class PostedFunction final : public Job {
+ public:
+  explicit PostedFunction(std::function<void()> function) : function_(std::move(function)) {}
+
+  bool run_step(bool /*is_batched*/) override {
+    std::unique_ptr<PostedFunction>(this)->function_();
+    return false;
+  }
+
+  void discard() override { delete this; }
+
+ private:
+  const std::function<void()> function_;
+};
+
+}  // namespace
+
+class EventLoop::Coroutine final : public Task, private Job {
  public:
   Coroutine(EventLoop& loop, std::function<void()> function)
-      : loop_(loop),
-        scheduler_(loop.scheduler_),
+      : scheduler_(loop.scheduler_),
+        loop_(loop),
         fiber_([function = std::move(function)] { run_to_completion(function); }) {}
 
   void park(TimePoint deadline) override {
+    HeldMutexCount::check_is_zero();
     if (status_ == Status::kRunning) {
       // An earlier timer stays armed: a spurious wakeup is cheaper than moving it for every wait.
       if (deadline < timer_.deadline.load()) {
         scheduler_->set_timer(timer_, deadline);
       }
-      fiber_.suspend();
+      suspend(Suspension::kPark);
+      if (prefetch_state_) {
+        prefetch_state_();
+      }
     }
     status_.exchange(Status::kRunning);
   }
@@ -32,23 +55,48 @@ class EventLoop::Coroutine final : public Task {
     }
   }
 
+  void unpark_with(JobSubmission& submission) override {
+    if (status_.exchange(Status::kNotified) == Status::kParked) {
+      submission.add_job(scheduler_, *this, is_urgent());
+    }
+  }
+
   void yield() override {
-    is_yielding_ = true;
-    fiber_.suspend();
+    HeldMutexCount::check_is_zero();
+    suspend(Suspension::kYield);
+  }
+
+  void yield_to_batch() override {
+    HeldMutexCount::check_is_zero();
+    if (is_batched_ && !is_urgent()) {
+      suspend(Suspension::kYieldToBatch);
+    }
+  }
+
+  void set_prefetcher(std::function<void()> prefetch_state) override {
+    prefetch_state_ = std::move(prefetch_state);
   }
 
   bool is_coroutine() const override { return true; }
 
-  void schedule(bool is_urgent) {
-    scheduler_->submit([this] { resume(); }, is_urgent);
-  }
+  void schedule(bool is_urgent) { scheduler_->submit_job(*this, is_urgent); }
 
  private:
-  enum class Status { kRunning, kNotified, kParked };
+  enum class Status : uint8_t { kRunning, kNotified, kParked };
+  enum class Suspension : uint8_t { kPark, kYield, kYieldToBatch };
+
+  void suspend(Suspension suspension) {
+    suspension_ = suspension;
+    fiber_.suspend();
+  }
 
   // The coroutine becomes ready or parked only here, when it has left its stack, because another
   // thread can then resume it at once.
-  void resume() {
+  bool run_step(bool is_batched) override {
+    if (suspension_ == Suspension::kPark) {
+      fiber_.prefetch_stack();
+    }
+    is_batched_ = is_batched;
     set_current(this);
     const bool is_suspended = fiber_.resume();
     set_current(nullptr);
@@ -56,18 +104,24 @@ class EventLoop::Coroutine final : public Task {
     if (!is_suspended) {
       scheduler_->set_timer(timer_, kNoDeadline);
       loop_.remove_coroutine(*this);
-    } else if (std::exchange(is_yielding_, false)) {
+    } else if (suspension_ == Suspension::kYieldToBatch) {
+      return true;
+    } else if (suspension_ == Suspension::kYield) {
       schedule(/*is_urgent=*/false);
     } else if (!status_.compare_exchange_strong(expected, Status::kParked)) {
       schedule(is_urgent());
     }
+    return false;
   }
 
-  EventLoop& loop_;
-  const std::shared_ptr<Scheduler> scheduler_;
-  Fiber fiber_;
+  // What unpark needs comes first.
   std::atomic<Status> status_ = Status::kRunning;
-  bool is_yielding_ = false;
+  Suspension suspension_ = Suspension::kYield;
+  bool is_batched_ = false;
+  const std::shared_ptr<Scheduler> scheduler_;
+  EventLoop& loop_;
+  Fiber fiber_;
+  std::function<void()> prefetch_state_;
   Scheduler::Timer timer_{*this};
 };
 
@@ -81,7 +135,7 @@ void EventLoop::set_max_thread_count(size_t count) { scheduler_->set_max_thread_
 std::shared_ptr<Task> EventLoop::spawn(std::function<void()> function) {
   auto coroutine = std::make_shared<Coroutine>(*this, std::move(function));
   {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     coroutines_.insert(coroutine);
     if (is_stopping_) {
       coroutine->interrupt(make_shutdown_error());
@@ -93,22 +147,22 @@ std::shared_ptr<Task> EventLoop::spawn(std::function<void()> function) {
 
 void EventLoop::remove_coroutine(Coroutine& coroutine) {
   const std::shared_ptr<Task> owner = coroutine.shared_from_this();
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   coroutines_.erase(owner);
   coroutine_ended_.notify_one();
 }
 
 void EventLoop::post(std::function<void()> function) {
-  scheduler_->submit(std::move(function), /*is_urgent=*/false);
+  scheduler_->submit_job(*new PostedFunction(std::move(function)), /*is_urgent=*/false);
 }
 
 void EventLoop::stop() {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   is_stopping_ = true;
   for (const auto& coroutine : coroutines_) {
     coroutine->interrupt(make_shutdown_error());
   }
-  coroutine_ended_.wait(lock, [&] { return coroutines_.empty(); });
+  coroutine_ended_.wait_until(mutex_, [&]() REQUIRES(mutex_) { return coroutines_.empty(); });
   lock.unlock();
   scheduler_->stop();
 }

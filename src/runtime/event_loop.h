@@ -1,12 +1,11 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <unordered_set>
 
+#include "common/mutex.h"
 #include "runtime/task.h"
 
 namespace walshift::runtime {
@@ -53,10 +52,10 @@ class EventLoop {
   // Shared, because a thread can still be in Task::unpark when its coroutine and this loop have
   // ended.
   const std::shared_ptr<Scheduler> scheduler_;
-  std::mutex mutex_;
-  std::condition_variable coroutine_ended_;
-  std::unordered_set<std::shared_ptr<Task>> coroutines_;
-  bool is_stopping_ = false;
+  Mutex mutex_;
+  ConditionVariable coroutine_ended_;
+  std::unordered_set<std::shared_ptr<Task>> coroutines_ GUARDED_BY(mutex_);
+  bool is_stopping_ GUARDED_BY(mutex_) = false;
 };
 
 // Runs `function` for each index below `count`, as coroutines of a temporary loop. Waits for all of

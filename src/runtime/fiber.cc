@@ -4,6 +4,9 @@
 #include <sanitizer/asan_interface.h>
 #include <sanitizer/tsan_interface.h>
 
+#include <algorithm>
+
+#include "common/cache_line.h"
 #include "runtime/stack_allocator.h"
 
 namespace walshift::runtime {
@@ -40,6 +43,17 @@ Fiber::Fiber(std::function<void()> function) {
   }
 }
 
+// A session's stack also holds most of its state.
+void Fiber::prefetch_stack() const {
+  constexpr size_t kMaxSize = size_t{6} << 10;
+  constexpr size_t kSavedRegistersSize = 2 * kCacheLineSize;
+  if (suspended_frame_ != nullptr) {
+    const char* begin = suspended_frame_ - kSavedRegistersSize;
+    const char* end = static_cast<const char*>(callee_stack_.bottom) + callee_stack_.size;
+    prefetch_bytes(begin, std::min<size_t>(end - begin, kMaxSize));
+  }
+}
+
 bool Fiber::resume() {
   auto& thread_state = *reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals());
   std::swap(thread_state, exception_state_);
@@ -62,6 +76,7 @@ bool Fiber::resume() {
 }
 
 void Fiber::suspend() {
+  suspended_frame_ = static_cast<const char*>(__builtin_frame_address(0));
   begin_switch(caller_stack_);
   caller_ = std::move(caller_).resume();
   caller_stack_ = finish_switch();

@@ -18,6 +18,8 @@ class Fiber {
   // Called by the function, to return from resume.
   void suspend();
 
+  void prefetch_stack() const;
+
  private:
   // __cxa_eh_globals in section 2.2.2 of the Itanium C++ ABI's exception handling.
   struct ExceptionState {
@@ -37,6 +39,7 @@ class Fiber {
   boost::context::fiber caller_;
   ExceptionState exception_state_;
   StackBounds callee_stack_;
+  const char* suspended_frame_ = nullptr;
   StackBounds caller_stack_;
   void* tsan_fiber_ = nullptr;
 };

@@ -4,6 +4,7 @@
 
 #include "common/adaptive_mutex.h"
 #include "common/log.h"
+#include "common/mutex.h"
 #include "runtime/background_job.h"
 #include "runtime/crash_report.h"
 #include "runtime/task.h"
@@ -17,7 +18,7 @@ namespace {
 class IoPool {
  public:
   void submit(std::function<void()> job) {
-    std::unique_lock lock(mutex_);
+    UniqueLock lock(mutex_);
     jobs_.push_back(std::move(job));
     if (!idle_tasks_.empty()) {
       // The thread that ran last has warm caches, and the others can time out.
@@ -41,7 +42,7 @@ class IoPool {
     try {
       std::thread([this] { run_jobs(); }).detach();
     } catch (const std::system_error& error) {
-      const std::lock_guard lock(mutex_);
+      const LockGuard lock(mutex_);
       if (--thread_count_ == 0) {
         log_fatal("cannot start an I/O thread: {}", error.what());
       }
@@ -60,8 +61,16 @@ class IoPool {
 
   // Returns null if the thread must exit.
   std::function<void()> wait_for_job(const std::shared_ptr<Task>& task) {
+<<<<<<< HEAD
     TimePoint deadline = make_deadline(kIdleTimeout);
     std::unique_lock lock(mutex_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    const TimePoint deadline = make_deadline(kIdleTimeout);
+    std::unique_lock lock(mutex_);
+=======
+    const TimePoint deadline = make_deadline(kIdleTimeout);
+    UniqueLock lock(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     while (jobs_.empty()) {
       if (get_monotonic_time() >= deadline) {
         if (running_count_ > 1) {
@@ -84,10 +93,20 @@ class IoPool {
 
   // No system call runs under it: one wakeup at a time would limit the rate of disk reads.
   AdaptiveMutex mutex_;
+<<<<<<< HEAD
   std::deque<std::function<void()>> jobs_;
   std::vector<std::shared_ptr<Task>> idle_tasks_;
   size_t thread_count_ = 0;
   std::atomic<size_t> running_count_ = 0;  // Without the threads whose start may still fail.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::deque<std::function<void()>> jobs_;
+  std::vector<std::shared_ptr<Task>> idle_tasks_;
+  size_t thread_count_ = 0;
+=======
+  std::deque<std::function<void()>> jobs_ GUARDED_BY(mutex_);
+  std::vector<std::shared_ptr<Task>> idle_tasks_ GUARDED_BY(mutex_);
+  size_t thread_count_ GUARDED_BY(mutex_) = 0;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 IoPool& get_pool() {
@@ -137,25 +156,68 @@ struct BackgroundJob::State {
   }
 
   void wait_until_done() {
+<<<<<<< HEAD
     // The waiter may occupy the pool's only thread, if a limit on threads prevents another.
     if (!Task::get_current().is_coroutine()) {
       run_once();
     }
     std::unique_lock lock(mutex);
     done.wait_until(lock, [this] { return is_done; }, kNoDeadline, Interrupts::kNone);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    std::unique_lock lock(mutex);
+    done.wait_until(lock, [this] { return is_done; }, kNoDeadline, Interrupts::kNone);
+=======
+    UniqueLock lock(mutex);
+    done.wait_until(
+        lock, [this]() REQUIRES(mutex) { return is_done; }, kNoDeadline, Interrupts::kNone);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
+<<<<<<< HEAD
   std::function<void()> function;
   std::atomic<bool> is_started = false;
   std::mutex mutex;
   WaitQueue done;
   bool is_done = false;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::mutex mutex;
+  WaitQueue done;
+  bool is_done = false;
+=======
+  Mutex mutex;
+  WaitQueue done GUARDED_BY(mutex);
+  bool is_done GUARDED_BY(mutex) = false;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::exception_ptr exception;
 };
 
 BackgroundJob::BackgroundJob(std::function<void()> function) : state_(std::make_shared<State>()) {
+<<<<<<< HEAD
   state_->function = std::move(function);
   get_pool().submit([state = state_] { state->run_once(); });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  get_pool().submit([state = state_, function = std::move(function)] {
+    try {
+      function();
+    } catch (...) {
+      state->exception = std::current_exception();
+    }
+    const std::lock_guard lock(state->mutex);
+    state->is_done = true;
+    state->done.notify_all();
+  });
+=======
+  get_pool().submit([state = state_, function = std::move(function)] {
+    try {
+      function();
+    } catch (...) {
+      state->exception = std::current_exception();
+    }
+    const LockGuard lock(state->mutex);
+    state->is_done = true;
+    state->done.notify_all();
+  });
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 BackgroundJob::~BackgroundJob() { state_->wait_until_done(); }

@@ -34,7 +34,7 @@ class MemoryPool::Grant {
 
   ~Grant() {
     borrowed_.release_all();
-    const std::lock_guard lock(pool_.mutex_);
+    const LockGuard lock(pool_.mutex_);
     lane_.used_size -= pool_size_;
     --lane_.grant_count;
     lane_.release_time = get_monotonic_time();
@@ -77,7 +77,7 @@ MemoryPool::GrantPtr MemoryPool::acquire_memory(const Request& request) {
   Lane& lane = request.size <= kMaxSmallSize ? small_lane_ : large_lane_;
   Task& task = Task::get_current();
   const TimePoint start_time = get_monotonic_time();
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   lane.waiters.push_back(&task);
   const absl::Cleanup dequeue = [&] {
     std::erase(lane.waiters, &task);
@@ -112,7 +112,7 @@ MemoryPool::GrantPtr MemoryPool::acquire_memory(const Request& request) {
 }
 
 bool MemoryPool::has_waiters() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return !small_lane_.waiters.empty() || !large_lane_.waiters.empty();
 }
 

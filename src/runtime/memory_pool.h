@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <memory>
-#include <mutex>
 
+#include "common/mutex.h"
 #include "runtime/task.h"
 
 namespace walshift::runtime {
@@ -56,16 +56,26 @@ class MemoryPool {
     TimePoint release_time;
   };
 
-  GrantPtr try_grant_unlocked(Lane& lane, size_t size, size_t work_memory_limit);
+  GrantPtr try_grant_unlocked(Lane& lane, size_t size, size_t work_memory_limit) REQUIRES(mutex_);
   [[noreturn]] void throw_out_of_memory(size_t size, size_t grant_count) const;
 
   const char* const purpose_;
   const size_t copy_count_;
   const Duration stall_timeout_;
+<<<<<<< HEAD
   mutable std::mutex mutex_;
   Lane small_lane_;
   Lane large_lane_;
   Lane lock_holder_lane_;  // Has no waiters of its own.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  mutable std::mutex mutex_;
+  Lane small_lane_;
+  Lane large_lane_;
+=======
+  mutable Mutex mutex_;
+  Lane small_lane_ GUARDED_BY(mutex_);
+  Lane large_lane_ GUARDED_BY(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::runtime

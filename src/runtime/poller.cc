@@ -4,7 +4,6 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
-#include <span>
 #include <system_error>
 
 #include "common/check.h"
@@ -54,10 +53,16 @@ void Poller::collect_events(TimePoint deadline, WakeupList& wakeups) {
     WALSHIFT_CHECK(event_count == 0 || errno == EINTR);
     return;
   }
-  const std::lock_guard lock(mutex_);
-  for (const epoll_event& event : std::span(events).first(event_count)) {
-    if (const auto found = descriptors_.find(int{event.data.fd}); found != descriptors_.end()) {
-      found->second->handle_events(event.events, wakeups);
+  std::array<PolledDescriptor*, kMaxEventCount> targets;
+  const LockGuard lock(mutex_);
+  for (int index = 0; index < event_count; ++index) {
+    const auto found = descriptors_.find(int{events[index].data.fd});
+    targets[index] = found != descriptors_.end() ? found->second : nullptr;
+    prefetch_object(targets[index]);
+  }
+  for (int index = 0; index < event_count; ++index) {
+    if (targets[index] != nullptr) {
+      targets[index]->handle_events(events[index].events, wakeups);
     }
   }
 }
@@ -68,7 +73,7 @@ void Poller::interrupt() { ::eventfd_write(interrupt_descriptor_, 1); }
 PolledDescriptor::PolledDescriptor(std::shared_ptr<Poller> poller, int number)
     : poller_(std::move(poller)), number_(number) {
   // Under the mutex, so that the first event finds the entry.
-  const std::lock_guard lock(poller_->mutex_);
+  const LockGuard lock(poller_->mutex_);
   try {
     add_to_epoll(poller_->epoll_descriptor_, number_, EPOLLIN | EPOLLOUT | EPOLLRDHUP);
   } catch (const Error&) {
@@ -80,7 +85,7 @@ PolledDescriptor::PolledDescriptor(std::shared_ptr<Poller> poller, int number)
 
 PolledDescriptor::~PolledDescriptor() {
   {
-    const std::lock_guard lock(poller_->mutex_);
+    const LockGuard lock(poller_->mutex_);
     poller_->descriptors_.erase(number_);
   }
   ::close(number_);
@@ -91,12 +96,12 @@ void PolledDescriptor::handle_events(uint32_t events, WakeupList& wakeups) {
   if ((events & (kFailureEvents | EPOLLRDHUP)) != 0) {
     has_input_ended_ = true;
   }
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   for (const Direction direction : {kRead, kWrite}) {
     if ((events & (kFailureEvents | (direction == kRead ? EPOLLIN | EPOLLRDHUP : EPOLLOUT))) != 0) {
       is_ready_[direction] = true;
       if (waiters_[direction]) {
-        wakeups.add_task(waiters_[direction]);
+        wakeups.add_task(std::move(waiters_[direction]));
       }
     }
   }
@@ -110,12 +115,12 @@ bool PolledDescriptor::wait_until_ready(Direction direction, TimePoint deadline,
 
 PolledDescriptor::Alarm::Alarm(PolledDescriptor& descriptor, Direction direction)
     : descriptor_(descriptor), direction_(direction) {
-  const std::lock_guard lock(descriptor_.mutex_);
+  const LockGuard lock(descriptor_.mutex_);
   descriptor_.waiters_[direction_] = Task::get_current().shared_from_this();
 }
 
 PolledDescriptor::Alarm::~Alarm() {
-  const std::lock_guard lock(descriptor_.mutex_);
+  const LockGuard lock(descriptor_.mutex_);
   descriptor_.waiters_[direction_] = nullptr;
 }
 

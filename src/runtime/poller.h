@@ -5,8 +5,8 @@
 #include <array>
 #include <atomic>
 #include <memory>
-#include <mutex>
 
+#include "common/cache_line.h"
 #include "runtime/wait.h"
 
 namespace walshift::runtime {
@@ -33,17 +33,18 @@ class Poller {
 
   // Events carry a number instead of a pointer, because a descriptor can close after its event has
   // left the kernel. If the number is reused, the result is only a spurious wakeup.
-  std::mutex mutex_;
-  absl::flat_hash_map<int, PolledDescriptor*> descriptors_;
+  AdaptiveMutex mutex_;
+  absl::flat_hash_map<int, PolledDescriptor*> descriptors_ GUARDED_BY(mutex_);
 };
 
 // Owns a nonblocking socket, and remembers the readiness that its Poller has reported. Each
 // direction is for one task at a time.
-class PolledDescriptor {
+class alignas(kCacheLineSize) PolledDescriptor {
  public:
   enum Direction { kRead, kWrite };
 
-  // Unparks the current task when `direction` becomes ready. Check is_ready after creating it.
+  // Unparks the current task once, when `direction` becomes ready. Check is_ready after creating
+  // it.
   class Alarm {
    public:
     Alarm(PolledDescriptor& descriptor, Direction direction);
@@ -82,8 +83,8 @@ class PolledDescriptor {
   const int number_;
   std::array<std::atomic<bool>, 2> is_ready_{};
   std::atomic<bool> has_input_ended_ = false;  // One event can report both data and their end.
-  std::mutex mutex_;
-  std::array<std::shared_ptr<Task>, 2> waiters_;
+  AdaptiveMutex mutex_;
+  std::array<std::shared_ptr<Task>, 2> waiters_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::runtime

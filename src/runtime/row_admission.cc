@@ -2,26 +2,28 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "common/mutex.h"
+
 namespace walshift::runtime {
 namespace {
 
-std::mutex instances_mutex;
-absl::flat_hash_map<const Task*, RowAdmission*> instances;
+Mutex instances_mutex;
+absl::flat_hash_map<const Task*, RowAdmission*> instances GUARDED_BY(instances_mutex);
 
 }  // namespace
 
 RowAdmission::RowAdmission() {
-  const std::lock_guard lock(instances_mutex);
+  const LockGuard lock(instances_mutex);
   instances[&Task::get_current()] = this;
 }
 
 RowAdmission::~RowAdmission() {
-  const std::lock_guard lock(instances_mutex);
+  const LockGuard lock(instances_mutex);
   instances.erase(&Task::get_current());
 }
 
 RowAdmission* RowAdmission::find_current() {
-  const std::lock_guard lock(instances_mutex);
+  const LockGuard lock(instances_mutex);
   const auto entry = instances.find(&Task::get_current());
   return entry == instances.end() ? nullptr : entry->second;
 }

@@ -1,6 +1,7 @@
 #include "runtime/scheduler.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "runtime/crash_report.h"
 
@@ -13,6 +14,9 @@ constexpr Duration kPollInterval = 50us;
 constexpr Duration kWatchdogTimeout = 500us;
 constexpr Duration kThreadRetryInterval = 100ms;
 
+// A batch counts as stalled when one step has taken this long.
+constexpr Duration kStallTimeout = 200us;
+
 // Returns the number of ready jobs above which another thread is woken. It grows quadratically,
 // because a group commit readies hundreds of short jobs. The watchdog adds threads for long ones.
 size_t get_max_backlog(size_t awake_count) {
@@ -22,29 +26,33 @@ size_t get_max_backlog(size_t awake_count) {
 }  // namespace
 
 // Holds mutex_, and makes the system calls that wake other threads after releasing it.
-class Scheduler::Guard {
+class SCOPED_CAPABILITY Scheduler::Guard {
  public:
-  explicit Guard(Scheduler& scheduler) : scheduler_(scheduler) { scheduler_.mutex_.lock(); }
+  explicit Guard(Scheduler& scheduler) ACQUIRE(scheduler.mutex_) : scheduler_(scheduler) {
+    scheduler_.mutex_.lock();
+  }
   Guard(const Guard&) = delete;
   Guard& operator=(const Guard&) = delete;
-  ~Guard() { unlock(); }
+  ~Guard() RELEASE() { unlock(); }
 
   void wake_sleeper(const Sleeper& sleeper) { wakeups_.add_task(sleeper.task); }
 
   void interrupt_poll() {
+    assume_held(scheduler_.mutex_);  // By this Guard.
     scheduler_.poll_state_ = PollState::kInterrupted;
     should_interrupt_poll_ = true;
   }
 
+  // The analysis does not know that a Guard holds its mutex in its own methods.
   template <typename Function>
-  void run_unlocked(Function&& function) {
+  void run_without_mutex(Function&& function) NO_THREAD_SAFETY_ANALYSIS {
     unlock();
     function();
     scheduler_.mutex_.lock();
   }
 
  private:
-  void unlock() {
+  void unlock() RELEASE(scheduler_.mutex_) {
     scheduler_.mutex_.unlock();
     if (std::exchange(should_interrupt_poll_, false)) {
       scheduler_.poller_.interrupt();
@@ -59,6 +67,8 @@ class Scheduler::Guard {
 
 Scheduler::Scheduler(std::string thread_name) : thread_name_(std::move(thread_name)) {}
 
+Scheduler::~Scheduler() { std::ranges::for_each(jobs_, &Job::discard); }
+
 void Scheduler::set_max_thread_count(size_t count) {
   const Guard guard(*this);
   max_thread_count_ = count;
@@ -67,9 +77,15 @@ void Scheduler::set_max_thread_count(size_t count) {
   }
 }
 
-void Scheduler::submit(std::function<void()> job, bool is_urgent) {
+void Scheduler::submit_jobs(std::span<const ReadyJob> jobs) {
   Guard guard(*this);
-  (is_urgent ? urgent_jobs_ : jobs_).push_back(std::move(job));
+  for (const auto& [job, is_urgent] : jobs) {
+    (is_urgent ? urgent_jobs_ : jobs_).push_back(job);
+    if (is_urgent) {
+      batch_deadline_.store(TimePoint::min(), std::memory_order_relaxed);
+    }
+  }
+  // Each thread that takes a job wakes the next, so that the caller makes one system call at most.
   wake_thread_for_backlog(guard);
 }
 
@@ -86,7 +102,8 @@ void Scheduler::set_timer(Timer& timer, TimePoint deadline) {
   }
 }
 
-void Scheduler::stop() {
+// Joins without mutex_, because threads_ is constant once is_stopping_ is set.
+void Scheduler::stop() NO_THREAD_SAFETY_ANALYSIS {
   {
     Guard guard(*this);
     if (std::exchange(is_stopping_, true)) {
@@ -125,46 +142,126 @@ void Scheduler::run_thread(bool is_watchdog) {
   if (is_watchdog) {
     is_watchdog_starting_ = false;
   }
-  while (!is_stopping_ || get_job_count() > 0) {
+  Batch batch;
+  while (!is_stopping_ || get_job_count() > 0 || batch.pending_mask != 0) {
     const TimePoint now = get_monotonic_time();
-    if (poll_state_ == PollState::kNone &&
-        (get_job_count() == 0 || now - last_poll_time_ >= kPollInterval)) {
-      poll_events(guard, now);
+    batch.step_start_time.store(now, std::memory_order_relaxed);
+    requeue_stalled_jobs(now);
+    const bool has_work = get_job_count() > 0 || batch.pending_mask != 0;
+    if (now >= batch_deadline_.load(std::memory_order_relaxed)) {
+      postpone_batch_deadline(now);
     }
-    if (get_job_count() > 0) {
-      run_next_job(guard);
+    if (poll_state_ == PollState::kNone && (!has_work || now - last_poll_time_ >= kPollInterval)) {
+      poll_events(guard, now, /*should_block=*/!has_work);
+      batch.step_start_time.store(last_poll_time_, std::memory_order_relaxed);
+    }
+    if (!urgent_jobs_.empty()) {
+      guard.run_without_mutex([&job = take_job(guard)] { job.run_step(/*is_batched=*/false); });
+    } else if (batch.pending_mask != 0 || !jobs_.empty()) {
+      if (batch.pending_mask == 0) {
+        fill_batch(guard, batch);
+      }
+      guard.run_without_mutex([&] { run_batch(batch); });
+      if (batch.pending_mask == 0) {
+        std::erase(batches_, &batch);
+      }
     } else if (poll_state_ != PollState::kNone) {
       sleep_until_needed(guard);
     }
   }
 }
 
-void Scheduler::run_next_job(Guard& guard) {
+Job& Scheduler::take_job(Guard& guard) {
   auto& queue = urgent_jobs_.empty() ? jobs_ : urgent_jobs_;
-  std::function<void()> job = std::move(queue.front());
+  Job& job = *queue.front();
   queue.pop_front();
   ++started_job_count_;
   wake_thread_for_backlog(guard);
   appoint_watchdog(guard);
-  guard.run_unlocked([&] { std::exchange(job, nullptr)(); });
+  return job;
 }
 
-void Scheduler::poll_events(Guard& guard, TimePoint now) {
-  poll_deadline_ = get_job_count() > 0 ? now
-                   : timers_.empty()   ? kNoDeadline
-                                       : timers_.begin()->first;
+void Scheduler::fill_batch(Guard& guard, Batch& batch) {
+  batch.slots[0].store(&take_job(guard), std::memory_order_relaxed);
+  // A poll that is already blocked would not notice a stall. A single thread keeps the jobs' order.
+  const size_t size =
+      poll_state_ == PollState::kBlocked || max_thread_count_ == 1
+          ? 1
+          : std::min(Batch::kMaxSize, 1 + jobs_.size() / (threads_.size() - sleepers_.size()));
+  for (size_t index = 1; index < size; ++index, jobs_.pop_front()) {
+    batch.slots[index].store(jobs_.front(), std::memory_order_relaxed);
+    prefetch_bytes(jobs_.front(), 3 * kCacheLineSize);
+  }
+  batch.next_index = 0;
+  batch.pending_mask = (1U << size) - 1;
+  if (size > 1) {
+    batches_.push_back(&batch);
+  }
+}
+
+// Runs at least one step, and returns when the batch is empty or at batch_deadline_.
+void Scheduler::run_batch(Batch& batch) {
+  while (true) {
+    const uint32_t later_mask = batch.pending_mask >> batch.next_index << batch.next_index;
+    const size_t index = std::countr_zero(later_mask != 0 ? later_mask : batch.pending_mask);
+    batch.next_index = index + 1;
+    Job* job = batch.slots[index].exchange(nullptr);
+    if (job != nullptr && job->run_step(/*is_batched=*/!std::has_single_bit(batch.pending_mask))) {
+      batch.slots[index].store(job, std::memory_order_release);
+    } else if ((batch.pending_mask &= ~(1U << index)) == 0) {
+      return;
+    }
+    const TimePoint now = get_monotonic_time();
+    batch.step_start_time.store(now, std::memory_order_relaxed);
+    if (now >= batch_deadline_.load(std::memory_order_relaxed)) {
+      return;
+    }
+  }
+}
+
+void Scheduler::postpone_batch_deadline(TimePoint now) {
+  if (urgent_jobs_.empty()) {
+    batch_deadline_.store(now + kPollInterval, std::memory_order_relaxed);
+  }
+}
+
+void Scheduler::requeue_stalled_jobs(TimePoint now) {
+  if (batches_.empty() || now < next_stall_check_time_) {
+    return;
+  }
+  next_stall_check_time_ = now + kStallTimeout;
+  std::erase_if(batches_, [&](Batch* batch) REQUIRES(mutex_) {
+    if (now - batch->step_start_time.load(std::memory_order_relaxed) < kStallTimeout) {
+      return false;
+    }
+    for (auto slot = batch->slots.rbegin(); slot != batch->slots.rend(); ++slot) {
+      if (Job* job = slot->exchange(nullptr)) {
+        jobs_.push_front(job);
+      }
+    }
+    return true;
+  });
+}
+
+void Scheduler::poll_events(Guard& guard, TimePoint now, bool should_block) {
+  const bool is_stall_check_needed = !batches_.empty() && watchdog_ == nullptr;
+  poll_deadline_ = std::min({should_block ? kNoDeadline : now,
+                             timers_.empty() ? kNoDeadline : timers_.begin()->first,
+                             is_stall_check_needed ? next_stall_check_time_ : kNoDeadline});
   poll_state_ = poll_deadline_ > now ? PollState::kBlocked : PollState::kChecking;
   WakeupList wakeups;
-  guard.run_unlocked([&, deadline = poll_deadline_] { poller_.collect_events(deadline, wakeups); });
+  guard.run_without_mutex(
+      [&, deadline = poll_deadline_] { poller_.collect_events(deadline, wakeups); });
   poll_state_ = PollState::kNone;
   last_poll_time_ = get_monotonic_time();
+  postpone_batch_deadline(last_poll_time_);
   for (; !timers_.empty() && timers_.begin()->first <= last_poll_time_;
        timers_.erase(timers_.begin())) {
     Timer& timer = *timers_.begin()->second;
     timer.deadline = kNoDeadline;
     wakeups.add_task(timer.task.shared_from_this());
   }
-  guard.run_unlocked([&] { wakeups.unpark_tasks(); });
+  guard.run_without_mutex([&] { wakeups.unpark_tasks(); });
 }
 
 void Scheduler::sleep_until_needed(Guard& guard) {
@@ -177,18 +274,21 @@ void Scheduler::sleep_until_needed(Guard& guard) {
     const uint64_t initial_job_count = started_job_count_;
     const TimePoint deadline =
         watchdog_ == &sleeper ? make_deadline(kWatchdogTimeout) : kNoDeadline;
-    guard.run_unlocked([&] { sleeper.task->park(deadline); });
+    guard.run_without_mutex([&] { sleeper.task->park(deadline); });
     const TimePoint now = get_monotonic_time();
     if (watchdog_ != &sleeper || now < deadline) {
       continue;
+    }
+    if (can_add_thread()) {
+      requeue_stalled_jobs(now);
     }
     const bool is_poll_overdue =
         poll_state_ == PollState::kNone && now - last_poll_time_ >= kWatchdogTimeout / 2;
     if (can_add_thread() && (is_poll_overdue || get_job_count() > 0)) {
       break;
     }
-    if (!can_add_thread() ||
-        (started_job_count_ == initial_job_count && poll_state_ == PollState::kBlocked)) {
+    if (!can_add_thread() || (started_job_count_ == initial_job_count && batches_.empty() &&
+                              poll_state_ == PollState::kBlocked)) {
       watchdog_ = nullptr;
     }
   }
@@ -221,14 +321,34 @@ void Scheduler::wake_thread_for_backlog(Guard& guard) {
 }
 
 void Scheduler::appoint_watchdog(Guard& guard) {
-  if (watchdog_ != nullptr || is_watchdog_starting_ || !can_add_thread()) {
+  if (watchdog_ != nullptr || is_watchdog_starting_) {
     return;
   }
-  if (sleepers_.empty()) {
+  if (!can_add_thread()) {
+    // The poll takes over the search for stalled batches.
+    if (poll_state_ == PollState::kBlocked && !batches_.empty()) {
+      guard.interrupt_poll();
+    }
+  } else if (sleepers_.empty()) {
     start_thread(/*is_watchdog=*/true);
   } else {
     watchdog_ = sleepers_.back();
     guard.wake_sleeper(*watchdog_);
+  }
+}
+
+void JobSubmission::add_job(const std::shared_ptr<Scheduler>& scheduler, Job& job, bool is_urgent) {
+  if (scheduler != scheduler_) {
+    submit_jobs();
+    scheduler_ = scheduler;
+  }
+  jobs_.push_back({&job, is_urgent});
+}
+
+void JobSubmission::submit_jobs() {
+  if (!jobs_.empty()) {
+    scheduler_->submit_jobs(jobs_);
+    jobs_.clear();
   }
 }
 

@@ -2,9 +2,8 @@
 
 #include <atomic>
 #include <deque>
-#include <functional>
 #include <map>
-#include <mutex>
+#include <span>
 #include <string>
 #include <thread>
 #include <vector>
@@ -14,8 +13,23 @@
 
 namespace walshift::runtime {
 
-// The threads of an EventLoop. They share one job queue, one Poller and the timers, so a thread
-// that the kernel has descheduled delays only its current job. Thread-safe.
+// What a Scheduler runs. It manages its own lifetime.
+class Job {
+ public:
+  // Must not throw. If `is_batched`, it may return true to continue after the batch's other jobs.
+  virtual bool run_step(bool is_batched) = 0;
+
+  // Replaces run_step for a job that was submitted after the scheduler stopped.
+  virtual void discard() {}
+
+ protected:
+  ~Job() = default;
+};
+
+// The threads of an EventLoop. They share one job queue, one Poller and the timers. Thread-safe.
+//
+// Under a backlog, a thread takes a batch of jobs at a time. If the thread stalls, because a job is
+// long or the kernel has descheduled it, the rest of its batch returns to the queue.
 //
 // Waking a thread costs more than a typical job, so the threads that are awake take all the work
 // until a backlog forms. An idle thread blocks in the Poller if no other does, and sleeps
@@ -30,13 +44,20 @@ class Scheduler {
     std::multimap<TimePoint, Timer*>::iterator position;
   };
 
+  struct ReadyJob {
+    Job* job;
+    bool is_urgent;
+  };
+
   explicit Scheduler(std::string thread_name);
+  ~Scheduler();
 
   // Also starts the first thread, so that no later job depends on the limit on threads.
   void set_max_thread_count(size_t count);
 
-  // Jobs start in order of submission, the urgent ones first. `job` must not throw.
-  void submit(std::function<void()> job, bool is_urgent);
+  // Jobs start in order of submission, the urgent ones first.
+  void submit_jobs(std::span<const ReadyJob> jobs);
+  void submit_job(Job& job, bool is_urgent) { submit_jobs(std::array{ReadyJob{&job, is_urgent}}); }
 
   // kNoDeadline disarms the timer, which must happen before its task is destroyed.
   void set_timer(Timer& timer, TimePoint deadline);
@@ -56,22 +77,38 @@ class Scheduler {
     bool is_woken = false;
   };
 
-  // All of these but run_thread need mutex_. Those with a Guard may release it for a while.
-  void start_thread(bool is_watchdog);
+  // A slot's job belongs to the thread that exchanges it for null.
+  struct Batch {
+    static constexpr size_t kMaxSize = 16;
+
+    std::array<std::atomic<Job*>, kMaxSize> slots{};
+    std::atomic<TimePoint> step_start_time;
+    // Only the batch's thread uses these.
+    size_t next_index = 0;
+    uint32_t pending_mask = 0;  // The slots that it has filled and not emptied.
+  };
+
+  // Those with a Guard may release mutex_ for a while.
+  void start_thread(bool is_watchdog) REQUIRES(mutex_);
   void run_thread(bool is_watchdog);
-  void run_next_job(Guard& guard);
-  void poll_events(Guard& guard, TimePoint now);
-  void sleep_until_needed(Guard& guard);
-  void wake_thread_for_backlog(Guard& guard);
-  void appoint_watchdog(Guard& guard);
-  size_t get_job_count() const { return urgent_jobs_.size() + jobs_.size(); }
-  bool can_add_thread() const {
+  Job& take_job(Guard& guard) REQUIRES(mutex_);
+  void fill_batch(Guard& guard, Batch& batch) REQUIRES(mutex_);
+  void run_batch(Batch& batch);
+  void postpone_batch_deadline(TimePoint now) REQUIRES(mutex_);
+  void requeue_stalled_jobs(TimePoint now) REQUIRES(mutex_);
+  void poll_events(Guard& guard, TimePoint now, bool should_block) REQUIRES(mutex_);
+  void sleep_until_needed(Guard& guard) REQUIRES(mutex_);
+  void wake_thread_for_backlog(Guard& guard) REQUIRES(mutex_);
+  void appoint_watchdog(Guard& guard) REQUIRES(mutex_);
+  size_t get_job_count() const REQUIRES(mutex_) { return urgent_jobs_.size() + jobs_.size(); }
+  bool can_add_thread() const REQUIRES(mutex_) {
     return !is_stopping_ && threads_.size() - sleepers_.size() < max_thread_count_;
   }
 
   const std::string thread_name_;
   Poller poller_;
 
+<<<<<<< HEAD
   AdaptiveMutex mutex_;
   std::deque<std::function<void()>> urgent_jobs_;
   std::deque<std::function<void()>> jobs_;
@@ -87,6 +124,59 @@ class Scheduler {
   uint64_t started_job_count_ = 0;
   size_t max_thread_count_ = 1;
   bool is_stopping_ = false;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  AdaptiveMutex mutex_;
+  std::deque<std::function<void()>> urgent_jobs_;
+  std::deque<std::function<void()>> jobs_;
+  std::multimap<TimePoint, Timer*> timers_;
+  PollState poll_state_ = PollState::kNone;
+  TimePoint poll_deadline_;  // Of the blocked poll.
+  TimePoint last_poll_time_;
+  std::vector<std::thread> threads_;
+  std::vector<Sleeper*> sleepers_;  // The last one has the warmest cache.
+  Sleeper* watchdog_ = nullptr;
+  bool is_watchdog_starting_ = false;
+  uint64_t started_job_count_ = 0;
+  size_t max_thread_count_ = 1;
+  bool is_stopping_ = false;
+=======
+  // When a batch must pause for a poll, or the minimum for an urgent job. Written under mutex_.
+  alignas(kCacheLineSize) std::atomic<TimePoint> batch_deadline_;
+
+  alignas(kCacheLineSize) AdaptiveMutex mutex_;
+  PollState poll_state_ GUARDED_BY(mutex_) = PollState::kNone;
+  bool is_watchdog_starting_ GUARDED_BY(mutex_) = false;
+  bool is_stopping_ GUARDED_BY(mutex_) = false;
+  TimePoint poll_deadline_ GUARDED_BY(mutex_);  // Of the blocked poll.
+  TimePoint last_poll_time_ GUARDED_BY(mutex_);
+  TimePoint next_stall_check_time_ GUARDED_BY(mutex_);
+  Sleeper* watchdog_ GUARDED_BY(mutex_) = nullptr;
+  uint64_t started_job_count_ GUARDED_BY(mutex_) = 0;
+  size_t max_thread_count_ GUARDED_BY(mutex_) = 1;
+  std::deque<Job*> urgent_jobs_ GUARDED_BY(mutex_);
+  std::deque<Job*> jobs_ GUARDED_BY(mutex_);
+  std::vector<Batch*> batches_ GUARDED_BY(mutex_);  // Those that began with several jobs.
+  std::multimap<TimePoint, Timer*> timers_ GUARDED_BY(mutex_);
+  std::vector<std::thread> threads_ GUARDED_BY(mutex_);
+  std::vector<Sleeper*> sleepers_ GUARDED_BY(mutex_);  // The last one has the warmest cache.
+};
+
+// Submits jobs on destruction, with one acquisition of their scheduler's mutex.
+class JobSubmission {
+ public:
+  JobSubmission() = default;
+  JobSubmission(const JobSubmission&) = delete;
+  JobSubmission& operator=(const JobSubmission&) = delete;
+  ~JobSubmission() { submit_jobs(); }
+
+  void add_job(const std::shared_ptr<Scheduler>& scheduler, Job& job, bool is_urgent);
+
+ private:
+  void submit_jobs();
+
+  std::shared_ptr<Scheduler> scheduler_;
+  absl::InlinedVector<Scheduler::ReadyJob, 32> jobs_;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::runtime

@@ -3,12 +3,20 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+<<<<<<< HEAD
 #include <mutex>
 #include <new>
+||||||| f3cb858 (Restore the tree of 0.2.0)
+#include <boost/context/protected_fixedsize_stack.hpp>
+#include <mutex>
+=======
+#include <boost/context/protected_fixedsize_stack.hpp>
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include <set>
 #include <thread>
 #include <vector>
 
+#include "common/mutex.h"
 #include "runtime/event_loop.h"
 
 namespace walshift::runtime {
@@ -38,23 +46,31 @@ Stack map_stack() {
 class StackPool {
  public:
   Stack acquire_stack() {
-    if (const std::lock_guard lock(mutex_); !free_stacks_.empty()) {
+    if (const LockGuard lock(mutex_); !free_stacks_.empty()) {
       return pop_stack_unlocked();
     }
+<<<<<<< HEAD
     const Stack stack = map_stack();
     const std::lock_guard lock(mutex_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    const Stack stack = allocator_.allocate();
+    const std::lock_guard lock(mutex_);
+=======
+    const Stack stack = allocator_.allocate();
+    const LockGuard lock(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     stack_ends_.insert(static_cast<char*>(stack.sp));
     return stack;
   }
 
   // Returns the highest address, exclusive, of the stack that contains `address`.
   char* get_stack_end(char* address) {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     return *stack_ends_.upper_bound(address);
   }
 
   void release_stack(const Stack& stack) {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     free_stacks_.push_back(stack);
     try {
       if (!std::exchange(is_unmapping_, true)) {
@@ -70,7 +86,7 @@ class StackPool {
   static constexpr Duration kReuseTimeout = 1s;
   static constexpr Duration kUnmapInterval = 2ms;
 
-  Stack pop_stack_unlocked() {
+  Stack pop_stack_unlocked() REQUIRES(mutex_) {
     const Stack stack = free_stacks_.back();
     free_stacks_.pop_back();
     return stack;
@@ -79,7 +95,7 @@ class StackPool {
   void unmap_free_stacks() {
     set_thread_name("unmap-stacks");
     std::this_thread::sleep_for(kReuseTimeout);
-    std::unique_lock lock(mutex_);
+    UniqueLock lock(mutex_);
     while (!free_stacks_.empty()) {
       const Stack stack = pop_stack_unlocked();
       stack_ends_.erase(static_cast<char*>(stack.sp));
@@ -91,10 +107,24 @@ class StackPool {
     is_unmapping_ = false;
   }
 
+<<<<<<< HEAD
   std::mutex mutex_;
   std::vector<Stack> free_stacks_;
   std::set<char*> stack_ends_;
   bool is_unmapping_ = false;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  boost::context::protected_fixedsize_stack allocator_{EventLoop::kStackSize};
+  std::mutex mutex_;
+  std::vector<Stack> free_stacks_;
+  std::set<char*> stack_ends_;
+  bool is_unmapping_ = false;
+=======
+  boost::context::protected_fixedsize_stack allocator_{EventLoop::kStackSize};
+  Mutex mutex_;
+  std::vector<Stack> free_stacks_ GUARDED_BY(mutex_);
+  std::set<char*> stack_ends_ GUARDED_BY(mutex_);
+  bool is_unmapping_ GUARDED_BY(mutex_) = false;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 StackPool& get_pool() {

@@ -2,7 +2,7 @@
 
 #include <pthread.h>
 
-#include <condition_variable>
+#include "common/mutex.h"
 
 namespace walshift::runtime {
 namespace {
@@ -14,19 +14,14 @@ constexpr uint32_t kCallsPerClockRead = 32;
 class ThreadTask final : public Task {
  public:
   void park(TimePoint deadline) override {
-    std::unique_lock lock(mutex_);
-    const auto is_notified = [&] { return is_notified_; };
-    if (deadline == kNoDeadline) {
-      condition_.wait(lock, is_notified);
-    } else {
-      condition_.wait_until(lock, deadline, is_notified);
-    }
+    const LockGuard lock(mutex_);
+    condition_.wait_until(mutex_, [&]() REQUIRES(mutex_) { return is_notified_; }, deadline);
     is_notified_ = false;
   }
 
   void unpark() override {
     {
-      const std::lock_guard lock(mutex_);
+      const LockGuard lock(mutex_);
       is_notified_ = true;
     }
     condition_.notify_one();
@@ -36,9 +31,9 @@ class ThreadTask final : public Task {
   bool is_coroutine() const override { return false; }
 
  private:
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  bool is_notified_ = false;
+  Mutex mutex_;
+  ConditionVariable condition_;
+  bool is_notified_ GUARDED_BY(mutex_) = false;
 };
 
 thread_local Task* current_coroutine = nullptr;
@@ -64,9 +59,9 @@ void Task::set_current(Task* task) {
 
 void Task::interrupt(Error error) {
   {
-    const std::lock_guard lock(interrupt_mutex_);
+    const LockGuard lock(interrupt_mutex_);
     if (!interrupt_ || !interrupt_->is_fatal()) {
-      interrupt_ = std::move(error);
+      interrupt_ = std::make_unique<Error>(std::move(error));
     }
     has_interrupt_ = true;
   }
@@ -76,7 +71,7 @@ void Task::interrupt(Error error) {
 void Task::clear_interrupts() {
   statement_deadline_ = kNoDeadline;
   if (has_interrupt_) {
-    const std::lock_guard lock(interrupt_mutex_);
+    const LockGuard lock(interrupt_mutex_);
     if (!interrupt_->is_fatal()) {
       interrupt_.reset();
       has_interrupt_ = false;
@@ -86,13 +81,13 @@ void Task::clear_interrupts() {
 
 void Task::check_interrupts(Interrupts interrupts) {
   if (interrupts != Interrupts::kNone && has_interrupt_) [[unlikely]] {
-    const std::lock_guard lock(interrupt_mutex_);
+    const LockGuard lock(interrupt_mutex_);
     if (interrupt_->is_fatal()) {
       throw Error(*interrupt_);
     }
     if (interrupts == Interrupts::kAll) {
       has_interrupt_ = false;
-      throw *std::exchange(interrupt_, std::nullopt);
+      throw Error(*std::exchange(interrupt_, nullptr));
     }
   }
   if (interrupts == Interrupts::kAll && statement_deadline_ != kNoDeadline &&
@@ -103,6 +98,10 @@ void Task::check_interrupts(Interrupts interrupts) {
 }
 
 [[gnu::noinline]] void yield_if_due(Interrupts interrupts) {
+  // Few calls yield, so a test would rarely find a mutex that is held only across this one.
+  if (injection::kEnabled && Task::get_current().is_coroutine()) {
+    HeldMutexCount::check_is_zero();
+  }
   if (++slice_call_count % kCallsPerClockRead != 0) {
     return;
   }

@@ -3,15 +3,17 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string_view>
 
+#include "common/adaptive_mutex.h"
 #include "common/clock.h"
 #include "common/error.h"
 #include "common/injection.h"
 
 namespace walshift::runtime {
+
+class JobSubmission;
 
 // Selects which pending interrupts a wait throws.
 enum class Interrupts { kAll, kFatalOnly, kNone };
@@ -32,10 +34,19 @@ class Task : public std::enable_shared_from_this<Task> {
   // callers check their condition in a loop.
   virtual void park(TimePoint deadline = kNoDeadline) = 0;
   virtual void unpark() = 0;
+  // Like unpark, but a coroutine becomes ready only with the others of `submission`.
+  virtual void unpark_with(JobSubmission& /*submission*/) { unpark(); }
 
   // Lets the other coroutines of the event loop run.
   virtual void yield() = 0;
+  // Lets the other coroutines of this thread's batch (see Scheduler) catch up, so that they run the
+  // same code one after another. Does nothing without a backlog, or for an urgent task.
+  virtual void yield_to_batch() {}
   virtual bool is_coroutine() const = 0;
+
+  // A coroutine usually resumes on another core. It then prefetches its stack and calls
+  // `prefetch_state`, if that is set.
+  virtual void set_prefetcher(std::function<void()> /*prefetch_state*/) {}
 
   // An urgent coroutine, when unparked, runs before the other ready ones of its loop. For a task
   // that others are waiting for.
@@ -87,9 +98,9 @@ class Task : public std::enable_shared_from_this<Task> {
   std::atomic<bool> is_blocking_others_ = false;
   bool are_interrupts_deferred_ = false;
   std::atomic<bool> has_interrupt_ = false;
-  std::mutex interrupt_mutex_;
-  std::optional<Error> interrupt_;
+  AdaptiveMutex interrupt_mutex_;
   TimePoint statement_deadline_ = kNoDeadline;
+  std::unique_ptr<Error> interrupt_ GUARDED_BY(interrupt_mutex_);
 };
 
 inline void check_interrupts() { Task::get_current().check_interrupts(); }

@@ -27,6 +27,13 @@ std::string take_error_reason() {
   return reason != nullptr ? reason : "unknown cause";
 }
 
+// ERR_clear_error visits all 16 slots of the queue, also of an empty one.
+void clear_errors() {
+  if (ERR_peek_error() != 0) {
+    ERR_clear_error();
+  }
+}
+
 void check_file_loaded(int result, std::string_view description, const std::string& path) {
   if (result != 1) {
     throw Error(sql_state::kConfigFileError, "cannot load {} file \"{}\": {}", description, path,
@@ -41,15 +48,6 @@ void check_key_permissions(const std::string& path) {
   if (!error && (permissions & (perms::group_write | perms::others_all)) != perms::none) {
     throw Error(sql_state::kConfigFileError,
                 "private key file \"{}\" must have mode 0640 or a stricter one", path);
-  }
-}
-
-void append_pending_output(SSL& ssl, std::string& ciphertext) {
-  BIO* output = SSL_get_wbio(&ssl);
-  if (size_t size = BIO_ctrl_pending(output); size != 0) {
-    const size_t offset = ciphertext.size();
-    ciphertext.resize(offset + size);
-    WALSHIFT_CHECK(BIO_read_ex(output, &ciphertext[offset], size, &size) == 1);
   }
 }
 
@@ -78,7 +76,9 @@ int accept_member_certificate(int is_valid, X509_STORE_CTX* store) {
 
 TlsSession::TlsSession(SSL_CTX& context, TlsRole role) : ssl_(SSL_new(&context), SSL_free) {
   WALSHIFT_CHECK(ssl_ != nullptr);
-  SSL_set_bio(ssl_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+  BIO* bio = create_bio();
+  SSL_set_bio(ssl_.get(), bio, bio);
+  SSL_set_mode(ssl_.get(), SSL_MODE_RELEASE_BUFFERS);
   if (role != TlsRole::kServer) {
     SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     SSL_set_min_proto_version(ssl_.get(), TLS1_3_VERSION);
@@ -88,6 +88,46 @@ TlsSession::TlsSession(SSL_CTX& context, TlsRole role) : ssl_(SSL_new(&context),
   } else {
     SSL_set_accept_state(ssl_.get());
   }
+}
+
+BIO* TlsSession::create_bio() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "TlsSession");
+    WALSHIFT_CHECK(method != nullptr);
+    BIO_meth_set_read_ex(method, [](BIO* bio, char* bytes, size_t capacity, size_t* size) {
+      TlsSession& session = *static_cast<TlsSession*>(BIO_get_data(bio));
+      *size = session.input_.copy(bytes, capacity, session.input_offset_);
+      session.input_offset_ += *size;
+      if (session.input_offset_ == session.input_.size()) {
+        std::string().swap(session.input_);
+        session.input_offset_ = 0;
+      }
+      if (*size == 0) {
+        BIO_set_retry_read(bio);
+        return 0;
+      }
+      BIO_clear_retry_flags(bio);
+      return 1;
+    });
+    BIO_meth_set_write_ex(
+        method, [](BIO* bio, const char* bytes, size_t size, size_t* written_size) {
+          try {
+            static_cast<TlsSession*>(BIO_get_data(bio))->output_.append(bytes, size);
+          } catch (const std::bad_alloc&) {
+            return 0;
+          }
+          *written_size = size;
+          return 1;
+        });
+    BIO_meth_set_ctrl(
+        method, [](BIO*, int command, long, void*) { return command == BIO_CTRL_FLUSH ? 1L : 0L; });
+    return method;
+  }();
+  BIO* bio = BIO_new(kMethod);
+  WALSHIFT_CHECK(bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  return bio;
 }
 
 void TlsSession::require_peer_name(const std::string& name) {
@@ -100,9 +140,7 @@ void TlsSession::add_ciphertext(std::string_view ciphertext) {
   if ((SSL_get_shutdown(ssl_.get()) & SSL_RECEIVED_SHUTDOWN) != 0) {
     throw Error(sql_state::kProtocolViolation, "received data after TLS close_notify").mark_fatal();
   }
-  size_t size = 0;
-  WALSHIFT_CHECK(
-      BIO_write_ex(SSL_get_rbio(ssl_.get()), ciphertext.data(), ciphertext.size(), &size) == 1);
+  input_.erase(0, std::exchange(input_offset_, 0)).append(ciphertext);
 }
 
 bool TlsSession::is_established() const { return !has_failed_ && is_handshake_complete_; }
@@ -123,25 +161,29 @@ bool TlsSession::continue_handshake() {
 }
 
 size_t TlsSession::decrypt_input(std::span<char> plaintext) {
-  ERR_clear_error();
+  // A read without input would allocate the record buffer again.
+  if (input_.empty() && SSL_has_pending(ssl_.get()) == 0) {
+    return 0;
+  }
+  clear_errors();
   size_t size = 0;
   return check_result(SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size)) ? size
                                                                                           : 0;
 }
 
 void TlsSession::encrypt_output(std::string_view plaintext, std::string& ciphertext) {
-  append_pending_output(*ssl_, ciphertext);
-  // One record at a time, because a memory BIO never shrinks.
-  while (!plaintext.empty() && is_established()) {
-    const std::string_view record = plaintext.substr(0, SSL3_RT_MAX_PLAIN_LENGTH);
-    size_t size = 0;
-    ERR_clear_error();
-    if (SSL_write_ex(ssl_.get(), record.data(), record.size(), &size) != 1) {
-      has_failed_ = true;
-      throw Error(sql_state::kProtocolViolation, "TLS error: {}", take_error_reason()).mark_fatal();
-    }
-    plaintext.remove_prefix(size);
-    append_pending_output(*ssl_, ciphertext);
+  ciphertext += std::exchange(output_, {});
+  if (plaintext.empty() || !is_established()) {
+    return;
+  }
+  size_t size = 0;
+  clear_errors();
+  output_.swap(ciphertext);
+  const int result = SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &size);
+  output_.swap(ciphertext);
+  if (result != 1) {
+    has_failed_ = true;
+    throw Error(sql_state::kProtocolViolation, "TLS error: {}", take_error_reason()).mark_fatal();
   }
 }
 
@@ -191,24 +233,38 @@ TlsContext::TlsContext(const std::string& certificate_path, const std::string& k
   check_file_loaded(SSL_CTX_check_private_key(context), "private key", key_path);
 }
 
-void TlsContext::load_authorities(const std::string& path) {
+// No other thread has the context yet.
+void TlsContext::load_authorities(const std::string& path) NO_THREAD_SAFETY_ANALYSIS {
   ERR_clear_error();
   check_file_loaded(SSL_CTX_load_verify_file(context_.get(), path.c_str()), "certificate authority",
                     path);
 }
 
+TlsContext& TlsContext::operator=(const TlsContext& other) {
+  std::shared_ptr<SSL_CTX> context = other.get_context();
+  const LockGuard lock(mutex_);
+  context_.swap(context);
+  return *this;
+}
+
+std::shared_ptr<SSL_CTX> TlsContext::get_context() const {
+  const LockGuard lock(mutex_);
+  return context_;
+}
+
 int64_t TlsContext::get_expiry_seconds() const {
-  X509* certificate = SSL_CTX_get0_certificate(context_.get());
+  const std::shared_ptr<SSL_CTX> context = get_context();
+  X509* certificate = SSL_CTX_get0_certificate(context.get());
   int64_t expiry = get_not_after_seconds(certificate);
   STACK_OF(X509)* chain = nullptr;
-  SSL_CTX_get0_chain_certs(context_.get(), &chain);
+  SSL_CTX_get0_chain_certs(context.get(), &chain);
   for (int index = 0; index < sk_X509_num(chain); ++index) {
     certificate = sk_X509_value(chain, index);
     expiry = std::min(expiry, get_not_after_seconds(certificate));
   }
   // A renewed authority can be trusted beside its predecessor.
   std::optional<int64_t> issuer_expiry;
-  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context_.get()));
+  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context.get()));
   for (int index = 0; index < sk_X509_num(authorities); ++index) {
     if (X509* authority = sk_X509_value(authorities, index);
         X509_check_issued(authority, certificate) == X509_V_OK) {
@@ -220,7 +276,7 @@ int64_t TlsContext::get_expiry_seconds() const {
 }
 
 std::unique_ptr<TlsSession> TlsContext::create_session(TlsRole role) const {
-  return std::make_unique<TlsSession>(*context_, role);
+  return std::make_unique<TlsSession>(*get_context(), role);
 }
 
 }  // namespace walshift::runtime

@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "common/mutex.h"
+
 namespace walshift::runtime {
 
 enum class TlsRole {
@@ -20,6 +22,8 @@ enum class TlsRole {
 class TlsSession {
  public:
   TlsSession(SSL_CTX& context, TlsRole role);
+  TlsSession(const TlsSession&) = delete;
+  TlsSession& operator=(const TlsSession&) = delete;
 
   // Makes the handshake fail unless the peer's certificate is for the host name or address `name`,
   // or is the one that all members of a cluster share, which cannot name the hosts added later.
@@ -45,9 +49,16 @@ class TlsSession {
   void end_output();
 
  private:
+  // Returns a BIO that reads input_ and appends to output_. OpenSSL's memory BIOs would each add
+  // three allocations to the cache misses of every request.
+  BIO* create_bio();
   bool is_established() const;
   bool check_result(int result);
 
+  // Ciphertext. Both are freed when they are empty, so the allocator reuses memory that is cached.
+  std::string input_;
+  size_t input_offset_ = 0;
+  std::string output_;
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
   // SSL_is_init_finished is false again during a later handshake message that spans records.
   bool is_handshake_complete_ = false;
@@ -65,6 +76,11 @@ class TlsContext {
   // have access to the key file.
   TlsContext(const std::string& certificate_path, const std::string& key_path);
 
+  TlsContext(const TlsContext& other) : context_(other.get_context()) {}
+
+  // Thread-safe, so that a reload can replace a context in use. Existing sessions are unaffected.
+  TlsContext& operator=(const TlsContext& other);
+
   // Trusts the certificates in a PEM file. Throws F0000.
   void load_authorities(const std::string& path);
 
@@ -75,7 +91,10 @@ class TlsContext {
   std::unique_ptr<TlsSession> create_session(TlsRole role) const;
 
  private:
-  std::shared_ptr<SSL_CTX> context_;
+  std::shared_ptr<SSL_CTX> get_context() const;
+
+  mutable Mutex mutex_;
+  std::shared_ptr<SSL_CTX> context_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::runtime

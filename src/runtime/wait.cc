@@ -2,7 +2,24 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
+#include "common/cache_line.h"
+#include "common/mutex.h"
+#include "runtime/scheduler.h"
+
 namespace walshift::runtime {
+
+void WakeupList::unpark_and_clear() {
+  for (const auto& task : tasks_) {
+    prefetch_bytes(task.get(), 2 * kCacheLineSize);
+  }
+  JobSubmission submission;
+  for (const auto& task : tasks_) {
+    task->unpark_with(submission);
+  }
+  tasks_.clear();
+}
 
 struct WaitQueue::Entry {
   Task& task = Task::get_current();
@@ -18,12 +35,13 @@ void WaitQueue::notify_all() {
   entries_.clear();
 }
 
-bool WaitQueue::wait_for_notification(std::unique_lock<std::mutex>& lock, TimePoint deadline,
-                                      Interrupts interrupts) {
+// The analysis cannot follow a lock that is passed by reference.
+bool WaitQueue::wait_for_notification(UniqueLock<Mutex>& lock, TimePoint deadline,
+                                      Interrupts interrupts) NO_THREAD_SAFETY_ANALYSIS {
   Entry entry;
   entries_.push_back(&entry);
   lock.unlock();
-  const absl::Cleanup relock = [&] {
+  const absl::Cleanup relock = [&]() NO_THREAD_SAFETY_ANALYSIS {
     lock.lock();
     if (!entry.is_notified) {
       std::erase(entries_, &entry);
@@ -33,22 +51,22 @@ bool WaitQueue::wait_for_notification(std::unique_lock<std::mutex>& lock, TimePo
 }
 
 Watermark::Alarm::Alarm(const Watermark& watermark, Lsn target_lsn)
-    : watermark_(watermark), task_(Task::get_current().shared_from_this()) {
-  const std::lock_guard lock(watermark_.mutex_);
+    : watermark_(watermark), target_lsn_(target_lsn) {
+  std::shared_ptr<Task> task = Task::get_current().shared_from_this();
+  const LockGuard lock(watermark_.mutex_);
   if (watermark_.get_lsn() >= target_lsn) {
-    task_->unpark();
+    task->unpark();
     return;
   }
-  position_ = watermark_.alarms_.emplace_hint(watermark_.alarms_.end(), target_lsn, this);
-  is_registered_.store(true, std::memory_order_relaxed);
+  watermark_.waiters_.push_back({target_lsn, this, std::move(task)});
+  watermark_.min_target_lsn_ = std::min(watermark_.min_target_lsn_, target_lsn);
 }
 
 Watermark::Alarm::~Alarm() {
-  if (is_registered_.load(std::memory_order_acquire)) {
-    const std::lock_guard lock(watermark_.mutex_);
-    if (is_registered_) {
-      watermark_.alarms_.erase(position_);
-    }
+  // Otherwise advance_to removes the waiter before it releases the mutex.
+  if (watermark_.get_lsn() < target_lsn_) {
+    const LockGuard lock(watermark_.mutex_);
+    std::erase_if(watermark_.waiters_, [&](const Waiter& waiter) { return waiter.alarm == this; });
   }
 }
 
@@ -58,30 +76,37 @@ void Watermark::advance_to(Lsn lsn) {
 }
 
 void Watermark::advance_to(Lsn lsn, WakeupList& wakeups) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (lsn <= get_lsn()) {
     return;
   }
   lsn_.store(lsn, std::memory_order_release);
-  while (!alarms_.empty() && alarms_.begin()->first <= lsn) {
-    Alarm& alarm = *alarms_.begin()->second;
-    alarms_.erase(alarms_.begin());
-    wakeups.add_task(std::move(alarm.task_));
-    alarm.is_registered_.store(false, std::memory_order_release);
+  if (lsn < min_target_lsn_) {
+    return;
   }
+  min_target_lsn_ = kMaxLsn;
+  for (Waiter& waiter : waiters_) {
+    if (waiter.target_lsn <= lsn) {
+      wakeups.add_task(std::move(waiter.task));
+    } else {
+      min_target_lsn_ = std::min(min_target_lsn_, waiter.target_lsn);
+    }
+  }
+  std::erase_if(waiters_, [](const Waiter& waiter) { return waiter.task == nullptr; });
 }
 
 void Watermark::rewind_to(Lsn lsn) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   lsn_ = std::min(lsn, get_lsn());
 }
 
 bool Watermark::wait_for(Lsn target_lsn, TimePoint deadline, Interrupts interrupts) const {
-  // Repeats only if a rewind came between the alarm and this task's next turn.
   while (get_lsn() < target_lsn) {
+    // Each wakeup needs a new alarm, because a rewind can have followed it.
     const Alarm alarm(*this, target_lsn);
-    const auto has_fired = [&] { return !alarm.is_registered_.load(std::memory_order_acquire); };
-    if (!Task::get_current().wait_until(has_fired, deadline, interrupts)) {
+    bool has_parked = false;
+    if (!Task::get_current().wait_until([&] { return std::exchange(has_parked, true); }, deadline,
+                                        interrupts)) {
       return false;
     }
   }

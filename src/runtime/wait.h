@@ -5,11 +5,12 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <vector>
 
 #include "common/adaptive_mutex.h"
+#include "common/cache_line.h"
 #include "common/identifiers.h"
+#include "common/mutex.h"
 #include "runtime/task.h"
 
 namespace walshift::runtime {
@@ -26,13 +27,14 @@ class WakeupList {
   void add_task(std::shared_ptr<Task> task) { tasks_.push_back(std::move(task)); }
 
   void unpark_tasks() {
-    for (const auto& task : tasks_) {
-      task->unpark();
+    if (!tasks_.empty()) {
+      unpark_and_clear();
     }
-    tasks_.clear();
   }
 
  private:
+  void unpark_and_clear();
+
   absl::InlinedVector<std::shared_ptr<Task>, 16> tasks_;
 };
 
@@ -42,8 +44,9 @@ class WaitQueue {
   // Waits, with `lock` released, until `condition()` holds. Returns false at `deadline`. `lock` is
   // held while `condition` runs and when the call returns or throws.
   template <typename Condition>
-  bool wait_until(std::unique_lock<std::mutex>& lock, Condition&& condition,
-                  TimePoint deadline = kNoDeadline, Interrupts interrupts = Interrupts::kAll) {
+  bool wait_until(UniqueLock<Mutex>& lock, Condition&& condition, TimePoint deadline = kNoDeadline,
+                  Interrupts interrupts = Interrupts::kAll) NO_THREAD_SAFETY_ANALYSIS {
+    // The analysis cannot tell that `lock` has the mutex that `condition` requires.
     while (!condition()) {
       if (!wait_for_notification(lock, deadline, interrupts)) {
         return condition();
@@ -57,8 +60,7 @@ class WaitQueue {
  private:
   struct Entry;
 
-  bool wait_for_notification(std::unique_lock<std::mutex>& lock, TimePoint deadline,
-                             Interrupts interrupts);
+  bool wait_for_notification(UniqueLock<Mutex>& lock, TimePoint deadline, Interrupts interrupts);
 
   std::vector<Entry*> entries_;
 };
@@ -77,12 +79,8 @@ class Watermark {
     ~Alarm();
 
    private:
-    friend class Watermark;
-
     const Watermark& watermark_;
-    std::shared_ptr<Task> task_;
-    std::multimap<Lsn, Alarm*>::iterator position_;
-    std::atomic<bool> is_registered_ = false;
+    const Lsn target_lsn_;
   };
 
   explicit Watermark(Lsn lsn = kInvalidLsn) : lsn_(lsn) {}
@@ -101,9 +99,19 @@ class Watermark {
                 Interrupts interrupts = Interrupts::kAll) const;
 
  private:
-  std::atomic<Lsn> lsn_;
-  mutable AdaptiveMutex mutex_;
-  mutable std::multimap<Lsn, Alarm*> alarms_;
+  // Apart from its Alarm, so that advance_to does not touch the stack of each waiting task.
+  struct Waiter {
+    Lsn target_lsn;
+    const Alarm* alarm;  // Only an identity.
+    std::shared_ptr<Task> task;
+  };
+
+  // Readers of lsn_ far outnumber its changes, while each waiter writes the members after it.
+  alignas(kCacheLineSize) std::atomic<Lsn> lsn_;
+  alignas(kCacheLineSize) mutable AdaptiveMutex mutex_;
+  // Unordered, so that adding one reads no other. A group commit removes a large part of them.
+  mutable std::vector<Waiter> waiters_ GUARDED_BY(mutex_);
+  mutable Lsn min_target_lsn_ GUARDED_BY(mutex_) = kMaxLsn;  // A lower bound.
 };
 
 }  // namespace walshift::runtime

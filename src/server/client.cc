@@ -31,10 +31,24 @@ std::vector<std::string> split_arguments(std::string_view text) {
   return arguments;
 }
 
-void apply_startup_setting(Settings& settings, std::string_view name, std::string_view value) {
-  const Setting setting = resolve_setting(name);
-  check_user_setting(setting);
-  settings.set_default(setting, value);
+// As in PostgreSQL, a value that has become invalid does not prevent the login.
+Settings apply_role_settings(Settings settings, const catalog::Catalog& catalog, Oid role_oid) {
+  const catalog::Role* role = sql::find_role(catalog, role_oid);
+  if (role == nullptr) {
+    return settings;
+  }
+  for (const auto& [name, value, is_for_database] : role->settings) {
+    try {
+      if (name == "role" && value != "none" &&
+          !sql::Authorizer(catalog, role_oid).can_set_role(sql::require_role(catalog, value).oid)) {
+        throw Error(sql_state::kInsufficientPrivilege, "permission denied to set role");
+      }
+      settings.set_user_default(name, value, is_for_database ? "database user" : "user");
+    } catch (const Error& error) {
+      log_warning("ignored the setting {} of role {}: {}", name, role->name, error.what());
+    }
+  }
+  return settings;
 }
 
 // Applies the startup parameter "options": any number of "-c name=value" and "--name=value".
@@ -53,7 +67,7 @@ void apply_startup_options(Settings& settings, std::string_view text) {
     }
     std::string name = argument.substr(2, separator - 2);
     std::ranges::replace(name, '-', '_');
-    apply_startup_setting(settings, name, argument.substr(separator + 1));
+    settings.set_user_default(name, argument.substr(separator + 1));
   }
 }
 
@@ -74,9 +88,8 @@ bool parse_replication_mode(std::string_view text) {
   return false;
 }
 
-SessionOptions parse_session_options(const protocol::StartupRequest& request,
-                                     const Settings& defaults) {
-  SessionOptions options{.settings = defaults};
+SessionOptions parse_session_options(const protocol::StartupRequest& request, Settings defaults) {
+  SessionOptions options{.settings = std::move(defaults)};
   if (const auto entry = request.parameters.find("options"); entry != request.parameters.end()) {
     apply_startup_options(options.settings, entry->second);
   }
@@ -88,13 +101,13 @@ SessionOptions parse_session_options(const protocol::StartupRequest& request,
     } else if (name == "replication") {
       options.is_replication = parse_replication_mode(value);
     } else if (name != "options") {
-      apply_startup_setting(options.settings, name, value);
+      options.settings.set_user_default(name, value);
     }
   }
   if (options.database_name.empty()) {
     options.database_name = options.user_name;
   }
-  const std::string& database_name = defaults.get_text(Setting::kDatabaseName);
+  const std::string& database_name = options.settings.get_text(Setting::kDatabaseName);
   if (options.database_name != database_name && options.database_name != kMaintenanceDatabaseName) {
     throw Error(sql_state::kInvalidCatalogName, "database \"{}\" does not exist",
                 options.database_name);
@@ -103,13 +116,30 @@ SessionOptions parse_session_options(const protocol::StartupRequest& request,
   return options;
 }
 
+<<<<<<< HEAD
 std::optional<ScramVerifier> find_verifier(const SettingSnapshot& settings,
                                            const catalog::Role* role) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+std::optional<ScramVerifier> find_verifier(const ServerContext& server, const catalog::Role* role) {
+=======
+std::vector<ScramVerifier> list_verifiers(const ServerContext& server, const catalog::Role* role) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (role == nullptr) {
-    return std::nullopt;
+    return {};
   }
+<<<<<<< HEAD
   return role->oid == sql::kInitialRoleOid ? settings.superuser_verifier
                                            : parse_scram_verifier(role->password_verifier);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  return role->oid == sql::kInitialRoleOid ? server.settings.get_snapshot()->superuser_verifier
+                                           : parse_scram_verifier(role->password_verifier);
+=======
+  if (role->oid == sql::kInitialRoleOid) {
+    return server.settings.get_snapshot()->superuser_verifiers;
+  }
+  const std::optional<ScramVerifier> verifier = parse_scram_verifier(role->password_verifier);
+  return verifier ? std::vector{*verifier} : std::vector<ScramVerifier>();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 // A salt that is stable for each name hides whether the user exists.
@@ -131,10 +161,22 @@ std::pair<Oid, std::string> authenticate_user(const ServerContext& server,
   }
   const catalog::CatalogPtr catalog = server.node.get_database().wait_for_committed_catalog();
   const catalog::Role* role = sql::find_role(*catalog, user->second);
+<<<<<<< HEAD
   const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
   const std::optional<ScramVerifier> verifier = find_verifier(*settings, role);
   if (!authenticate_client(connection, verifier ? *verifier : make_mock_verifier(user->second),
                            verifier.has_value(), deadline) ||
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::optional<ScramVerifier> verifier = find_verifier(server, role);
+  if (!authenticate_client(connection, verifier ? *verifier : make_mock_verifier(user->second),
+                           verifier.has_value(), deadline) ||
+=======
+  const std::vector<ScramVerifier> verifiers = list_verifiers(server, role);
+  const bool has_password = !verifiers.empty();
+  if (!authenticate_client(
+          connection, has_password ? verifiers.front() : make_mock_verifier(user->second),
+          has_password, deadline, std::span(verifiers).subspan(has_password ? 1 : 0)) ||
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       role == nullptr) {
     Error error(sql_state::kInvalidPassword, "password authentication failed for user \"{}\"",
                 user->second);
@@ -180,6 +222,12 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   if (const auto* request = std::get_if<protocol::LinkRequest>(&first_request); request && !link) {
     server.relay.serve_link(connection, *request, tls, deadline, handshake, accept_stream);
   }
+  if (!(link != nullptr ? link->is_encrypted : connection.is_encrypted()) &&
+      settings->values.get_number(Setting::kRequireSsl) != 0) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification, "the server requires TLS")
+        .with_hint(link != nullptr ? "Start the gateway with --ca-file."
+                                   : "Connect with sslmode=verify-full.");
+  }
   if (const auto* request = std::get_if<protocol::ResumeRequest>(&first_request); request && link) {
     const SessionIdentity identity =
         server.relay.get_token_authority().verify_token(request->token);
@@ -192,15 +240,35 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
     throw Error(sql_state::kProtocolViolation, "expected a startup packet");
   }
 
+<<<<<<< HEAD
   check_encryption(server, link != nullptr ? link->is_encrypted : connection.is_encrypted(),
                    link != nullptr);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if (!(link != nullptr ? link->is_encrypted : connection.is_encrypted()) &&
+      settings->values.get_number(Setting::kRequireSsl) != 0) {
+    throw Error(sql_state::kInvalidAuthorizationSpecification, "the server requires TLS")
+        .with_hint(link != nullptr ? "Start the gateway with --ca-file."
+                                   : "Connect with sslmode=verify-full.");
+  }
+=======
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (server.node.get_role() == node::Role::kRecovering) {
     throw Error(sql_state::kCannotConnectNow, "the database system is starting up")
         .with_detail("The node has not caught up with a primary yet.");
   }
+<<<<<<< HEAD
   auto [user_oid, password_digest] = authenticate_user(server, connection, *request, deadline);
   handshake.end_handshake();
   SessionOptions options = parse_session_options(*request, settings->values);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const Oid user_oid = authenticate_user(server, connection, *request, deadline);
+  SessionOptions options = parse_session_options(*request, settings->values);
+=======
+  const Oid user_oid = authenticate_user(server, connection, *request, deadline);
+  SessionOptions options = parse_session_options(
+      *request,
+      apply_role_settings(settings->values, *server.node.get_database().get_catalog(), user_oid));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   options.user_oid = user_oid;
   options.password_digest = std::move(password_digest);
   options.cancel_key = generate_random_bytes(request->cancel_key_size);

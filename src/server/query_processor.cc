@@ -1,5 +1,6 @@
 #include "server/query_processor.h"
 
+#include "common/activity_counters.h"
 #include "common/log.h"
 #include "server/logical/replication_command.h"
 #include "server/relay/relay_service.h"
@@ -8,6 +9,7 @@
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "types/input_memory.h"
+#include "types/text.h"
 
 namespace walshift::server {
 namespace {
@@ -57,6 +59,7 @@ Target read_target(MessageReader& reader) {
   return target;
 }
 
+<<<<<<< HEAD
 struct ParseMessage {
   std::string_view name;
   std::string_view text;
@@ -111,11 +114,27 @@ std::optional<std::string_view> read_statement_types(MessageReader& output) {
     }
   }
   return types;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+// Makes the position of `error` relative to a text that has `prefix` before the statement.
+Error shift_position(const Error& error, std::string_view prefix) {
+  Error shifted(error.get_state(), "{}", error.get_message());
+  for (const auto& [field, value] : error.get_fields()) {
+    shifted = Error(shifted).with_field(
+        field, field == ErrorField::kPosition
+                   ? std::to_string(std::stoul(value) + types::count_characters(prefix))
+                   : value);
+  }
+  return error.is_fatal() ? Error(shifted).mark_fatal() : shifted;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 class QueryProcessor {
  public:
-  explicit QueryProcessor(Session& session) : session_(session) {}
+  explicit QueryProcessor(Session& session) : session_(session) {
+    task_.set_prefetcher([&session] { session.prefetch_state(); });
+  }
+  ~QueryProcessor() { task_.set_prefetcher(nullptr); }
 
   void resume_session(const ResumedSession& resumed) {
     using enum gateway::TransactionState;
@@ -151,6 +170,7 @@ class QueryProcessor {
 
   SessionEnd process_messages() {
     while (true) {
+      const bool needs_input = !connection_.has_buffered_input();
       if (block_.get_state() == TransactionBlock::State::kIdle && !is_skipping_until_sync_ &&
           !request_error_ && !admit_transaction()) {
         return SessionEnd::kHandover;
@@ -160,11 +180,24 @@ class QueryProcessor {
       if (message.type == FrontendType::kTerminate) {
         return SessionEnd::kTerminated;
       }
+      if (needs_input) {
+        task_.yield_to_batch();
+      }
       if (is_skipping_until_sync_ && message.type != FrontendType::kSync) {
         continue;
       }
       if (std::exchange(is_paused_by_flush_, false)) {
+<<<<<<< HEAD
         clear_late_interrupts();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+        // The client may have been idle, and a late cancel request must not hit its next statement.
+        session_.get_status().task->clear_interrupts();
+        session_.end_statement();
+=======
+        // The client may have been idle, and a late cancel request must not hit its next statement.
+        task_.clear_interrupts();
+        session_.end_statement();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       }
       try {
         // What remains of an earlier COPY gets no response.
@@ -326,12 +359,25 @@ class QueryProcessor {
       }
       session_.release_request_memory();
     }
+<<<<<<< HEAD
     return check_idle_timeout(try_read_message(get_idle_deadline()));
   }
 
   TimePoint get_idle_deadline() const {
     if (!block_.is_explicit()) {
       return kNoDeadline;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    TimePoint deadline = kNoDeadline;
+    if (block_.is_explicit()) {
+      const Duration timeout =
+          session_.get_settings().get_duration(Setting::kIdleInTransactionSessionTimeout);
+      deadline = timeout > 0ms ? make_deadline(timeout) : kNoDeadline;
+=======
+    TimePoint deadline = kNoDeadline;
+    if (block_.is_explicit()) {
+      const Duration timeout = session_.get_statement_settings().idle_in_transaction_timeout;
+      deadline = timeout > 0ms ? make_deadline(timeout) : kNoDeadline;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
     const Duration timeout =
         session_.get_settings().get_duration(Setting::kIdleInTransactionSessionTimeout);
@@ -414,6 +460,9 @@ class QueryProcessor {
   }
 
   void report_error(Error error) {
+    if (error.get_state() == sql_state::kDeadlockDetected) {
+      count_activity(Activity::kDeadlocks);
+    }
     if (!error.is_fatal()) {
       try {
         block_.fail(error);
@@ -481,15 +530,34 @@ class QueryProcessor {
         session_.announce_side_effect();
       }
       block_.check_not_failed();
-      session_.get_status().task->set_statement_deadline(kNoDeadline);
+      task_.set_statement_deadline(kNoDeadline);
       execute_replication_command(session_, text);
       return commit_implicit_transaction();
     }
 
-    if (execute_from_template(text)) {
-      return;
+    const std::vector<std::string_view> parts = session_.get_engine().split_for_templates(text);
+    if (parts.empty()) {
+      return execute_text(text, /*ends_query=*/true);
     }
+    for (const std::string_view& part : parts) {
+      session_.begin_statement();
+      block_.mark_multiple_statements();
+      try {
+        execute_text(part, /*ends_query=*/&part == &parts.back());
+      } catch (const Error& error) {
+        throw shift_position(error, {text.begin(), part.begin()});
+      }
+      session_.release_request_memory();
+    }
+  }
 
+  void execute_text(std::string_view text, bool ends_query) {
+    std::optional<sql::ParameterizedPlan> prepared = prepare_row_template(text);
+    if (prepared || (prepared = prepare_template(text))) {
+      return execute_simple_statement(
+          std::make_shared<PreparedStatement>(std::move(prepared->plan), text),
+          std::move(prepared->parameters), ends_query);
+    }
     std::vector<sql::Statement> statements = session_.parse_statements(text);
     if (statements.empty()) {
       commit_implicit_transaction();
@@ -502,12 +570,13 @@ class QueryProcessor {
         runtime::yield_if_due();
         block_.mark_multiple_statements();
       }
-      const bool is_last = &statement == &statements.back();
+      const bool is_last = ends_query && &statement == &statements.back();
       execute_simple_statement(prepare_statement(std::move(statement)), {}, is_last);
     }
   }
 
   // Avoids parsing and planning if `text` differs from an earlier query only in its literals.
+<<<<<<< HEAD
   bool execute_from_template(std::string_view text) {
     if (block_.get_state() == TransactionBlock::State::kFailed ||
         message_offset_ < std::max(unrepeatable_end_offset_, canceled_end_offset_)) {
@@ -519,6 +588,32 @@ class QueryProcessor {
                                std::move(prepared->parameters), /*is_last=*/true);
     }
     return prepared.has_value();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  bool execute_from_template(std::string_view text) {
+    if (block_.get_state() == TransactionBlock::State::kFailed) {
+      return false;
+    }
+    auto prepared = session_.get_engine().prepare_template(text, session_);
+    if (prepared) {
+      execute_simple_statement(std::make_shared<PreparedStatement>(std::move(prepared->plan), text),
+                               std::move(prepared->parameters), /*is_last=*/true);
+    }
+    return prepared.has_value();
+=======
+  std::optional<sql::ParameterizedPlan> prepare_template(std::string_view text) {
+    return block_.get_state() == TransactionBlock::State::kFailed
+               ? std::nullopt
+               : session_.get_engine().prepare_template(text, session_);
+  }
+
+  std::optional<sql::ParameterizedPlan> prepare_row_template(std::string_view text) {
+    const auto reserve_memory = [this](size_t size) {
+      session_.get_request_memory().reserve_for_parsing(size);
+    };
+    return block_.get_state() == TransactionBlock::State::kFailed
+               ? std::nullopt
+               : session_.get_engine().prepare_row_template(text, reserve_memory, session_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   void execute_simple_statement(PreparedStatementPtr statement, types::Row parameters,
@@ -545,11 +640,29 @@ class QueryProcessor {
       statements_.remove_statement(name);
     }
     session_.release_request_memory();
+    // A named statement is executed often, so it gets a plan of its own.
+    const bool can_use_template =
+        name.empty() && parameter_oids.empty() && text.find("$1") == std::string_view::npos;
+    auto prepared = can_use_template ? prepare_template(text) : std::nullopt;
+    // The registry cannot unload a template.
+    if (prepared && (prepared->plan->get_memory_size() <= kMaxUnchargedStatementSize ||
+                     prepared->plan->try_make_resident())) {
+      statements_.add_statement(
+          name, std::make_shared<PreparedStatement>(*std::move(prepared), text,
+                                                    session_.get_format_options().time_zone));
+    } else {
+      statements_.add_statement(name, prepare_text(text, parameter_oids));
+    }
+    write_empty_message(connection_.get_output(), BackendType::kParseComplete);
+  }
+
+  PreparedStatementPtr prepare_text(std::string_view text, std::span<const Oid> parameter_oids) {
     std::vector<sql::Statement> statements = session_.parse_statements(text);
     if (statements.size() > 1) {
       throw Error(sql_state::kSyntaxError,
                   "cannot insert multiple commands into a prepared statement");
     }
+<<<<<<< HEAD
     statements_.add_statement(
         name, statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
                                  : prepare_statement(std::move(statements[0]), parameter_oids));
@@ -561,6 +674,15 @@ class QueryProcessor {
       relay->write_statement_types(message.name);
     }
     write_empty_message(connection_.get_output(), BackendType::kParseComplete);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    statements_.add_statement(
+        name, statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
+                                 : prepare_statement(std::move(statements[0]), parameter_oids));
+    write_empty_message(connection_.get_output(), BackendType::kParseComplete);
+=======
+    return statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
+                              : prepare_statement(std::move(statements[0]), parameter_oids);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   void handle_bind(MessageReader& reader) {
@@ -710,6 +832,7 @@ class QueryProcessor {
   }
 
   Session& session_;
+  runtime::Task& task_ = *session_.get_status().task;
   protocol::Connection& connection_ = session_.get_connection();
   TransactionBlock& block_ = session_.get_transaction_block();
   StatementRegistry& statements_ = session_.get_statements();

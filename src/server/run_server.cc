@@ -12,7 +12,6 @@
 #include "common/memory_budget.h"
 #include "node/initialization_marker.h"
 #include "node/node.h"
-#include "runtime/certificate.h"
 #include "runtime/crash_report.h"
 #include "runtime/signals.h"
 #include "runtime/worker.h"
@@ -26,7 +25,14 @@
 #include "server/relay/resume_reporter.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
+#include "server/statistics_task.h"
+#include "server/subscription/service.h"
+#include "server/subscription/views.h"
 #include "server/system/administration.h"
+#include "server/system/archiver_view.h"
+#include "server/system/cluster_settings.h"
+#include "server/system/cursor_view.h"
+#include "server/system/lock_views.h"
 
 namespace walshift::server {
 namespace {
@@ -62,20 +68,32 @@ int wait_for_stop_signal(const runtime::SignalSet& signals, const ServerContext&
   return signal_number;
 }
 
-node::NodeOptions make_node_options(const Configuration& configuration, const Settings& settings) {
+node::NodeOptions make_node_options(const SettingService& service) {
+  const Configuration& configuration = service.get_configuration();
+  const Settings settings = service.get_snapshot()->values;
   node::NodeOptions options;
   options.directory = configuration.data_directory;
   options.replication.node_id = get_member(configuration, configuration.node_name).id;
   options.replication.system_identifier = configuration.system_identifier;
+<<<<<<< HEAD
   options.replication.peer_secret = read_secret_file(configuration.peer_secret_file);
   options.replication.alternate_peer_secret = read_alternate_secret(configuration);
   options.replication.tls =
       runtime::load_certificate_directory(configuration.certificate_directory);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  options.replication.peer_secret = read_secret_file(configuration.peer_secret_file);
+  options.replication.tls =
+      runtime::load_certificate_directory(configuration.certificate_directory);
+=======
+  options.replication.peer_secret = service.get_peer_secret();
+  options.replication.tls = service.get_member_tls();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   options.replication.client_address = get_client_address(configuration);
   options.replication.members = list_members(configuration);
   options.replication.on_removed = [] { kill(getpid(), SIGTERM); };
   set_memory_budget(settings.get_number(Setting::kMemoryBudget));
   options.checkpoint = make_checkpoint_options(settings);
+  options.disk = make_disk_options(settings);
   options.spill.threshold_size = settings.get_number(Setting::kTransactionSpillThreshold);
   options.spill.max_transaction_size = settings.get_number(Setting::kMaxTransactionSize);
   options.slot_limits = make_slot_limits(settings);
@@ -124,8 +142,7 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   std::unique_ptr<node::Node> node;
   std::optional<RelayService> relay;
   runtime::EventLoop timer_loop("timer");
-  node::NodeOptions node_options =
-      make_node_options(configuration, settings.get_snapshot()->values);
+  node::NodeOptions node_options = make_node_options(settings);
   configure_cluster_creation(configuration_path, creates_cluster, node_options);
   node_options.on_writable_term_changed = [&] { relay->handle_writable_term_change(); };
   node_options.replication.prepare_transfer = [&] { return relay->prepare_switchover(); };
@@ -135,18 +152,24 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   };
   node_options.on_reopen_required = [] { kill(getpid(), kReopenSignal); };
   node = node::open_node(node_options);
-  relay.emplace(configuration, *node, sessions, timer_loop);
+  relay.emplace(settings, *node, sessions, timer_loop);
 
   sql::Engine engine;
   register_administration_functions(engine.get_functions());
-  register_statistics_views(engine.get_virtual_tables());
+  register_statistics_views(engine.get_virtual_tables(), engine.get_functions());
+  register_lock_views(engine);
+  register_cursor_view(engine);
   register_logical_replication(engine);
   register_membership_functions(engine);
+  register_cluster_settings(engine);
+  register_archiver_view(engine.get_virtual_tables());
+  register_subscription_views(engine.get_virtual_tables());
   announce_function_side_effects(engine.get_functions());
   restrict_privileged_functions(engine.get_functions());
   DurationHistogram commit_durations;
-  const ServerContext server{configuration,    *node, engine, sessions, settings,
-                             commit_durations, *relay};
+  SubscriptionService subscriptions(*node, settings);
+  const ServerContext server{configuration,    *node,  engine,       sessions, settings,
+                             commit_durations, *relay, subscriptions};
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);
@@ -155,7 +178,12 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   http_server.start();
   runtime::EventLoop migration_loop("migration");
   migration_loop.spawn([&server] { run_migration_task(server); });
+  runtime::EventLoop statistics_loop("statistics");
+  statistics_loop.spawn([&server] { run_statistics_task(server); });
   timer_loop.spawn([&node] { log_problems(*node); });
+  const runtime::Worker settings_worker("settings", [&] { run_cluster_settings_task(server); });
+  const runtime::Worker subscription_launcher("subscriptions",
+                                              [&] { subscriptions.run_launcher(); });
   log_info("node \"{}\" of cluster \"{}\" listens on {}", configuration.node_name,
            configuration.cluster_name, configuration.listen_address);
 
@@ -166,8 +194,8 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
 
 }  // namespace
 
-void run_server(const Path& configuration_path, bool creates_cluster, void (*purge_memory)()) {
-  const runtime::SignalSet signals({SIGTERM, SIGINT, kReopenSignal, SIGHUP});
+int run_server(const Path& configuration_path, bool creates_cluster, void (*purge_memory)()) {
+  const runtime::SignalSet signals({SIGTERM, SIGINT, kRestartSignal, kReopenSignal, SIGHUP});
   configure_process();
   const runtime::Worker memory_purger("purge-memory", [purge_memory] {
     for (;; runtime::sleep_for(kPurgeInterval)) {
@@ -175,8 +203,12 @@ void run_server(const Path& configuration_path, bool creates_cluster, void (*pur
     }
   });
   SettingService settings(configuration_path);
-  while (serve_until_signal(settings, absolute(configuration_path), creates_cluster, signals) ==
-         kReopenSignal) {
+  while (true) {
+    const int signal_number =
+        serve_until_signal(settings, absolute(configuration_path), creates_cluster, signals);
+    if (signal_number != kReopenSignal) {
+      return signal_number;
+    }
     log_info("reopening the node");
   }
 }

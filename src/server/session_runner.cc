@@ -1,5 +1,6 @@
 #include "server/session_runner.h"
 
+#include "common/checksum.h"
 #include "common/crypto.h"
 #include "node/node.h"
 #include "server/query_processor.h"
@@ -13,7 +14,19 @@ namespace {
 
 using Attachment = TokenAuthority::Attachment;
 
+<<<<<<< HEAD
 Attachment attach_new_session(Session& session, bool is_direct) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+Attachment attach_new_session(Session& session) {
+=======
+uint64_t compute_verifier_checksum(const ServerContext& server, Oid user_oid) {
+  const catalog::CatalogPtr catalog = server.node.get_database().get_catalog();
+  const catalog::Role* role = sql::find_role(*catalog, user_oid);
+  return role != nullptr ? compute_checksum(role->password_verifier) : 0;
+}
+
+Attachment attach_new_session(Session& session) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   const SessionStatus& status = session.get_status();
   return {session.get_server().relay.get_token_authority(),
           {.session_id = generate_random_number(),
@@ -22,10 +35,16 @@ Attachment attach_new_session(Session& session, bool is_direct) {
            .client_address = status.client_address,
            .cancel_process_id = status.cancel_process_id,
            .cancel_key = status.cancel_key,
+<<<<<<< HEAD
            .password_digest = session.get_password_digest(),
            .is_direct = is_direct,
            .is_direct_encrypted = is_direct && session.get_connection().is_encrypted(),
            .has_gateway = !is_direct},
+||||||| f3cb858 (Restore the tree of 0.2.0)
+           .cancel_key = status.cancel_key},
+=======
+           .verifier_checksum = compute_verifier_checksum(session.get_server(), status.user_oid)},
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
           *status.transport};
 }
 
@@ -50,6 +69,7 @@ SessionOptions make_resumed_options(const ServerContext& server, const SessionId
       .client_address = identity.client_address};
   options.database_name = options.settings.get_text(Setting::kDatabaseName);
   authorize_connection(*catalog, options);
+<<<<<<< HEAD
   // The node of the login can have been a lagging standby or a deposed primary.
   if (!identity.password_digest.empty() &&
       !server.relay.get_token_authority().is_signature_valid(
@@ -57,6 +77,14 @@ SessionOptions make_resumed_options(const ServerContext& server, const SessionId
           get_password_verifier(*server.settings.get_snapshot(), *role))) {
     throw Error(sql_state::kInvalidPassword,
                 "cannot resume the session: the password of role \"{}\" has changed", role->name);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  // The standby that accepted the login may not have replayed a change of the password.
+  if (identity.term == 0 &&
+      identity.verifier_checksum != compute_verifier_checksum(server, identity.user_oid)) {
+    throw Error(sql_state::kInvalidPassword, "the password of role \"{}\" has changed",
+                options.user_name);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   return options;
 }
@@ -80,6 +108,17 @@ std::unique_ptr<Session> restore_session(const ServerContext& server,
   } catch (const Error& error) {
     // The client would take `error` as the failure of its committed request.
     if (resumed.commit) {
+      throw make_unknown_outcome_error(error.get_message());
+    }
+    throw;
+  }
+}
+
+SessionIdentity verify_local_token(const TokenAuthority& authority, const gateway::Relay& relay) {
+  try {
+    return authority.verify_token(relay.get_token());
+  } catch (const Error& error) {
+    if (relay.make_resumption().point.lsn != kInvalidLsn) {
       throw make_unknown_outcome_error(error.get_message());
     }
     throw;
@@ -182,6 +221,7 @@ void run_direct_session(const ServerContext& server, protocol::Connection& conne
   }
   TokenAuthority& authority = server.relay.get_token_authority();
   while (relay && relay->run()) {
+<<<<<<< HEAD
     SessionIdentity identity;
     runtime::MemoryPool::GrantPtr state_memory;
     std::optional<ResumedSession> resumed;
@@ -196,6 +236,17 @@ void run_direct_session(const ServerContext& server, protocol::Connection& conne
     }
     if (resumed) {
       authority.revoke_earlier_tokens(resumed->attachment->get_identity());
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    const SessionIdentity identity = authority.verify_token(relay->get_token());
+    if (auto resumed = prepare_resumption(server.node, authority, identity,
+                                          relay->make_resumption(), connection.get_transport())) {
+      resumed->attachment->revoke_tokens();
+=======
+    const SessionIdentity identity = verify_local_token(authority, *relay);
+    if (auto resumed = prepare_resumption(server.node, authority, identity,
+                                          relay->make_resumption(), connection.get_transport())) {
+      resumed->attachment->revoke_tokens();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       resumed->attachment = nullptr;
       std::exchange(relay, nullptr)->return_input();
       const auto session =

@@ -13,7 +13,12 @@ struct SlotPosition {
   Lsn lsn = kInvalidLsn;
   Lsn restart_lsn = kInvalidLsn;     // Of a slot that starts at `lsn`.
   Lsn activation_lsn = kInvalidLsn;  // kInvalidLsn while decoding is disabled.
+<<<<<<< HEAD
   bool is_version_3 = false;         // Whether the slot can store its fields of that version.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  Lsn creation_lsn = kInvalidLsn;    // kInvalidLsn in format 1, which cannot store it.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 // The slots of one scope. Every transition is deterministic, so nodes that replay the same log
@@ -53,12 +58,14 @@ class SlotSet {
   const Slot* find_valid_slot() const;
   bool has_valid_slot() const { return find_valid_slot() != nullptr; }
 
-  // Returns kMaxLsn if no slot needs WAL.
-  Lsn get_minimum_restart_lsn() const;
+  // These return kMaxLsn if no slot needs WAL.
+  Lsn get_minimum_restart_lsn() const { return get_minimum_lsn(&Slot::restart_lsn); }
+  Lsn get_minimum_confirmed_lsn() const { return get_minimum_lsn(&Slot::confirmed_lsn); }
 
   auto get_fields() { return std::tie(slots_); }
 
  private:
+  Lsn get_minimum_lsn(Lsn Slot::* position) const;
   Result create_slot(const Command& command, SlotPosition position);
   Result update_slot(const Command& command, SlotPosition position);
   void end_sessions(const Command& command);

@@ -24,14 +24,17 @@ std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limit
     if (!slot.needs_wal()) {
       continue;
     }
-    const bool is_too_old = slot.restart_lsn < limits.minimum_restart_lsn;
+    const Lsn minimum_restart_lsn = slot.confirmed_lsn < limits.minimum_confirmed_lsn
+                                        ? std::max(limits.minimum_restart_lsn, slot.restart_lsn + 1)
+                                        : limits.minimum_restart_lsn;
+    const bool is_too_old = slot.restart_lsn < minimum_restart_lsn;
     const bool is_idle = limits.idle_timeout > 0s && !slot.is_active() &&
                          now - slot.inactive_since >= limits.idle_timeout / 1us;
     if (is_too_old || is_idle) {
       commands.push_back(
           {.operation = Operation::kInvalidate,
            .name = name,
-           .restart_lsn = limits.minimum_restart_lsn,
+           .restart_lsn = minimum_restart_lsn,
            .invalidation = is_too_old ? Invalidation::kWalRemoved : Invalidation::kIdleTimeout,
            .time = slot.inactive_since});
     }
@@ -110,7 +113,13 @@ Lsn StateMachine::get_restart_lsn(Lsn applied_lsn) const {
 
 SlotPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
   return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn,
+<<<<<<< HEAD
           cluster_version_ >= kFormatVersion3};
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn};
+=======
+          cluster_version_ == kFormatVersion1 ? kInvalidLsn : lsn};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void StateMachine::complete_request(Request request, const Result& result) {
@@ -474,16 +483,27 @@ std::optional<std::string> StateMachine::begin_local_save() {
   }
   // If the write fails, either version can be on disk.
   saved_local_slots_.clear();
+<<<<<<< HEAD
   saving_restart_lsns_ = get_restart_lsns(local_slots_);
   for (const auto& [name, lsn] : saving_restart_lsns_) {
     Lsn& saved_lsn = saved_restart_lsns_.try_emplace(name, lsn).first->second;
     saved_lsn = std::min(saved_lsn, lsn);
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  saving_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
+  saved_restart_lsn_ = std::min(saved_restart_lsn_, saving_restart_lsn_);
+=======
+  saving_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
+  saved_restart_lsn_ = std::min(saved_restart_lsn_, saving_restart_lsn_);
+  saving_confirmed_lsn_ = local_slots_.get_minimum_confirmed_lsn();
+  saved_confirmed_lsn_ = std::min(saved_confirmed_lsn_, saving_confirmed_lsn_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   return bytes;
 }
 
 void StateMachine::finish_local_save(std::string bytes) {
   saved_local_slots_ = std::move(bytes);
+<<<<<<< HEAD
   saved_restart_lsns_ = std::move(saving_restart_lsns_);
 }
 
@@ -492,13 +512,21 @@ void StateMachine::abort_local_save() {
     const Slot* slot = local_slots_.find_slot(entry.first);
     return slot == nullptr || !slot->needs_wal();
   });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  saved_restart_lsn_ = saving_restart_lsn_;
+=======
+  saved_restart_lsn_ = saving_restart_lsn_;
+  saved_confirmed_lsn_ = saving_confirmed_lsn_;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
-void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn) {
+void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn,
+                                       Lsn reclaimed_lsn) {
   local_history_epoch_ = 0;  // Version 1 does not store it.
   restored_local_version_ =
       codec::decode_into(bytes, get_local_fields(*this, local_slots_), "the local slots");
   saved_local_slots_ = bytes;
+<<<<<<< HEAD
   saved_restart_lsns_ = get_restart_lsns(local_slots_);
   // The creation of a cluster slot that came with a seed or predates an upgrade is not replayed.
   for (const auto& [name, slot] : cluster_slots_.get_slots()) {
@@ -506,13 +534,21 @@ void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_ls
       ambiguous_names_.try_emplace(name, applied_lsn_);
     }
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  saved_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
+=======
+  saved_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
+  saved_confirmed_lsn_ = local_slots_.get_minimum_confirmed_lsn();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   apply_local_command({.operation = Operation::kRevokeNode,
                        .session = {node_id_},
                        .time = environment_.get_current_time()});
   // Redo does not repeat a term-start or off record that precedes the checkpoint.
   apply_local_history_epoch();
   local_slots_.apply_deactivation(status_lsn_);
-  for (const Command& command : make_maintenance_commands(local_slots_, {oldest_wal_lsn}, 0)) {
+  const Limits limits{.minimum_restart_lsn = oldest_wal_lsn,
+                      .minimum_confirmed_lsn = reclaimed_lsn};
+  for (const Command& command : make_maintenance_commands(local_slots_, limits, 0)) {
     apply_local_command(command);
   }
 }
@@ -539,6 +575,11 @@ Lsn StateMachine::get_retained_lsn() const {
     minimum = std::min(minimum, lsn);
   }
   return minimum;
+}
+
+Lsn StateMachine::get_minimum_confirmed_lsn() const {
+  return std::min({cluster_slots_.get_minimum_confirmed_lsn(),
+                   local_slots_.get_minimum_confirmed_lsn(), saved_confirmed_lsn_});
 }
 
 std::string StateMachine::encode_state_for_tests() const {

@@ -52,6 +52,8 @@ struct Limits {
   Lsn minimum_restart_lsn = kInvalidLsn;  // Slots that need older WAL are invalidated.
   Duration idle_timeout{};                // Zero disables it.
   std::vector<NodeId> lost_node_ids;      // Nodes whose sessions count as ended.
+  Lsn minimum_confirmed_lsn =
+      kInvalidLsn;  // Slots that need older external values are invalidated.
 };
 
 // Owns one node's WAL level and slots. Cluster slots change only when a committed record is
@@ -101,6 +103,7 @@ class StateMachine {
   std::optional<std::string> begin_local_save();
   void finish_local_save(std::string bytes);
 
+<<<<<<< HEAD
   // Call it instead if the write fails. Releases the WAL of dropped and invalidated slots, which
   // may have filled the disk; restore_local_slots invalidates a stored slot without its WAL.
   void abort_local_save();
@@ -110,6 +113,15 @@ class StateMachine {
 
   // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`.
   void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`.
+  void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn);
+=======
+  // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`,
+  // or are confirmed before `reclaimed_lsn`, up to which retired external values have been erased.
+  void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn,
+                           Lsn reclaimed_lsn = kInvalidLsn);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // Returns what restore_local_slots needs if the stored local slots are lost: the same slots,
   // invalidated. The result changes only with a creation or a drop.
@@ -144,6 +156,9 @@ class StateMachine {
 
   // Returns the oldest LSN that an existing or new slot needs, now or after a crash, or kMaxLsn.
   Lsn get_retained_lsn() const;
+
+  // Returns the lowest confirmed_lsn of a valid slot, now or after a crash, or kMaxLsn.
+  Lsn get_minimum_confirmed_lsn() const;
 
   // Two state machines with the same result behave the same, apart from completions and
   // maintenance.
@@ -227,8 +242,18 @@ class StateMachine {
   uint64_t local_history_epoch_ = 0;  // Of the valid local slots. Redo can be in an earlier one.
   std::map<std::string, Lsn> ambiguous_names_;  // With the LSN at which they became so.
   std::string saved_local_slots_;
+<<<<<<< HEAD
   std::map<std::string, Lsn> saved_restart_lsns_;  // By slot name.
   std::map<std::string, Lsn> saving_restart_lsns_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  Lsn saved_restart_lsn_ = kMaxLsn;
+  Lsn saving_restart_lsn_ = kMaxLsn;
+=======
+  Lsn saved_restart_lsn_ = kMaxLsn;
+  Lsn saving_restart_lsn_ = kMaxLsn;
+  Lsn saved_confirmed_lsn_ = kMaxLsn;
+  Lsn saving_confirmed_lsn_ = kMaxLsn;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   std::deque<Request> unapplied_requests_;
   std::vector<Request> waiting_creations_;  // Their slots are in state kRequested.

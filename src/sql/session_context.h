@@ -22,6 +22,7 @@ struct FormatOptions;
 namespace walshift::sql {
 
 class FunctionRegistry;
+class Node;
 class VirtualTableRegistry;
 
 // The superuser "postgres", which always exists.
@@ -59,6 +60,12 @@ class SessionContext {
   virtual std::optional<std::string> find_setting(std::string_view name) const = 0;
   // Acts as SET, or as SET LOCAL if `is_local`. Throws if `name` or `value` is invalid.
   virtual void set_setting(std::string_view name, std::string_view value, bool is_local) = 0;
+  // Validates a VariableSetStmt as a default for later sessions. Returns the setting's canonical
+  // name, and its value unless the statement resets it.
+  virtual std::pair<std::string, std::optional<std::string>> parse_default_setting(
+      const Node& /*statement*/) const {
+    throw_unsupported("a default setting in this session");
+  }
 
   // Both results are valid until a setting changes. The schema names need not exist.
   virtual const std::vector<std::string>& get_search_path() const = 0;

@@ -43,6 +43,7 @@ void Batch::clear() {
     mutations_.shrink_to_fit();
   }
   erased_ranges_.clear();
+  compacted_ranges_.clear();
   size_ = 0;
   arena_.release();
 }

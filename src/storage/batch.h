@@ -13,6 +13,9 @@ namespace walshift::storage {
 // RocksDB's sequence number, which identifies a state of the store.
 using Sequence = uint64_t;
 
+// The newest state, with or without the batch that is being written.
+inline constexpr Sequence kNewestState = UINT64_MAX;
+
 enum class MutationType : uint8_t { kPut, kPatch, kErase };
 
 struct Mutation {
@@ -35,6 +38,11 @@ class Batch {
   // Takes effect after all mutations of the batch, also those added later.
   void erase_range(KeyRange range) { erased_ranges_.push_back(std::move(range)); }
   const std::vector<KeyRange>& get_erased_ranges() const { return erased_ranges_; }
+  std::vector<KeyRange> take_erased_ranges() { return std::exchange(erased_ranges_, {}); }
+
+  // Frees the disk space of the keys that have been erased in `range`, in the background.
+  void compact_range(KeyRange range) { compacted_ranges_.push_back(std::move(range)); }
+  const std::vector<KeyRange>& get_compacted_ranges() const { return compacted_ranges_; }
 
   // Orders the mutations by key, and those of one key by the order of addition.
   void sort_mutations();
@@ -53,6 +61,7 @@ class Batch {
   std::pmr::monotonic_buffer_resource arena_{size_t{8} << 10};
   std::vector<Mutation> mutations_;
   std::vector<KeyRange> erased_ranges_;
+  std::vector<KeyRange> compacted_ranges_;
   size_t size_ = 0;
 };
 

@@ -1,4 +1,5 @@
 #include "runtime/task.h"
+#include "storage/prefetch.h"
 #include "storage/range_cache.h"
 
 namespace walshift::storage {
@@ -6,8 +7,7 @@ namespace {
 
 class CachingIterator final : public Iterator {
  public:
-  CachingIterator(RangeCache& cache, Sequence sequence, KeyRange range,
-                  std::function<std::unique_ptr<Iterator>(KeyRange)> read_range,
+  CachingIterator(RangeCache& cache, Sequence sequence, KeyRange range, RangeReader read_range,
                   CacheFillCounter* fill_counter)
       : cache_(cache),
         sequence_(sequence),
@@ -26,6 +26,7 @@ class CachingIterator final : public Iterator {
     if (is_valid_) {
       entry_ = PageEntry::decode(entries_);
       entries_.remove_prefix(entry_.get_size());
+      // Each entry's address depends on the previous entry, so the processor does not load ahead.
       const std::string_view bytes = unfetched_bytes_.substr(0, entry_.get_size());
       prefetch_bytes(bytes);
       unfetched_bytes_.remove_prefix(bytes.size());
@@ -33,8 +34,6 @@ class CachingIterator final : public Iterator {
   }
 
  private:
-  // A scan below a LIMIT should not pay for a whole page.
-  static constexpr size_t kFirstPageEntryCount = 16;
   static constexpr size_t kFirstLookupPageCount = 4;
   static constexpr size_t kLookupPageCount = 16;
 
@@ -71,27 +70,16 @@ class CachingIterator final : public Iterator {
       unfetched_bytes_ = is_last ? std::string_view() : lookup_.pages[page_index_]->entries;
       return std::move(lookup_.pages[page_index_ - 1]);
     }
-    PagePtr page = std::make_shared<const Page>(read_page());
-    // One long scan may fill free space, but it displaces only a part of the cache.
-    const size_t fill_size = fill_counter_ += page->entries.size();
-    cache_.insert_page(page, /*may_evict=*/fill_size <= cache_.get_capacity() / 4);
-    return page;
+    return cache_.add_scanned_page(read_page(), fill_counter_);
   }
 
   Page read_page() {
-    Page page{{unread_range_.begin, lookup_.next_key}, sequence_};
-    const size_t max_entry_count = page_ ? SIZE_MAX : kFirstPageEntryCount;
-    page.entries.reserve(RangeCache::kPageSize - 1);
-    for (size_t count = 0; source_->is_valid(); ++count, source_->advance()) {
-      const PageEntry entry{source_->get_key(), source_->get_value()};
-      if (count == max_entry_count ||
-          (count > 0 && page.entries.size() + entry.get_size() >= RangeCache::kPageSize)) {
-        page.range.end = entry.key;
-        break;
-      }
-      entry.append_to(page.entries);
-    }
-    if (!source_->is_valid()) {
+    Page page{{unread_range_.begin, lookup_.next_key},
+              sequence_,
+              read_page_entries(*source_, page_ == nullptr)};
+    if (source_->is_valid()) {
+      page.range.end = source_->get_key();
+    } else {
       source_.reset();
     }
     if (page.entries.size() < RangeCache::kPageSize * 3 / 4) {
@@ -102,7 +90,7 @@ class CachingIterator final : public Iterator {
 
   RangeCache& cache_;
   const Sequence sequence_;
-  const std::function<std::unique_ptr<Iterator>(KeyRange)> read_range_;
+  const RangeReader read_range_;
   KeyRange unread_range_;  // What follows page_.
 
   RangeCache::Lookup lookup_;
@@ -120,9 +108,9 @@ class CachingIterator final : public Iterator {
 
 }  // namespace
 
-std::unique_ptr<Iterator> create_caching_iterator(
-    RangeCache& cache, Sequence sequence, KeyRange range,
-    std::function<std::unique_ptr<Iterator>(KeyRange)> read_range, CacheFillCounter* fill_counter) {
+std::unique_ptr<Iterator> create_caching_iterator(RangeCache& cache, Sequence sequence,
+                                                  KeyRange range, RangeReader read_range,
+                                                  CacheFillCounter* fill_counter) {
   return std::make_unique<CachingIterator>(cache, sequence, std::move(range), std::move(read_range),
                                            fill_counter);
 }

@@ -19,12 +19,14 @@ struct Chunk {
 // Removes from `range` the keys that a scan in `direction` has passed when it is at `last_key`.
 void exclude_read_keys(KeyRange& range, std::string_view last_key, Direction direction);
 
-// Copies a range out of RocksDB on the calling thread. Not thread-safe. `database` and the snapshot
-// of `options` must outlive it.
+class GapCache;
+
+// Copies a range out of RocksDB on the calling thread. Not thread-safe. `database`, `gaps` and the
+// snapshot of `options`, which `gaps` requires, must outlive it.
 class ChunkSource {
  public:
   ChunkSource(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRange range,
-              Direction direction);
+              Direction direction, GapCache* gaps = nullptr);
   ChunkSource(const ChunkSource&) = delete;
   ChunkSource& operator=(const ChunkSource&) = delete;
 
@@ -35,12 +37,29 @@ class ChunkSource {
   rocksdb::Status get_status() const { return iterator_->status(); }
   bool is_exhausted() const { return !iterator_->Valid(); }
 
+  // Passes the gaps that the reads so far have found to `gaps`. Those reads must have succeeded.
+  void report_gaps();
+
  private:
+  void seek_segment(KeyRange segment, uint64_t max_skipped_count);
+  KeyRange take_segment();
+  void find_live_key(const Chunk* chunk);
+
+  rocksdb::DB& database_;
+  const rocksdb::ReadOptions options_;
   const KeyRange range_;
-  const rocksdb::Slice lower_bound_ = range_.begin;
-  const rocksdb::Slice upper_bound_ = range_.end;
   const bool is_forward_;
+  GapCache* const gaps_;
+
+  // The range is read in segments, which lie between the known gaps.
+  KeyRange segment_;
+  KeyRange unread_range_ = range_;  // What follows segment_.
+  rocksdb::Slice lower_bound_;
+  rocksdb::Slice upper_bound_;
   std::unique_ptr<rocksdb::Iterator> iterator_;
+
+  uint64_t skipped_count_ = 0;  // RocksDB's count for this thread, at the last live key.
+  std::vector<KeyRange> found_gaps_;
 };
 
 }  // namespace walshift::storage

@@ -1,5 +1,7 @@
 #include "storage/hot_set.h"
 
+#include <algorithm>
+
 #include "common/bytes.h"
 
 namespace walshift::storage {
@@ -28,8 +30,11 @@ void append_range(EntryType type, const KeyRange& range, std::string& summary) {
 }  // namespace
 
 void HotSet::record_scan(const KeyRange& range, Direction direction) {
-  const std::unique_lock lock(scan_mutex_, std::try_to_lock);
-  if (!lock || std::max(range.begin.size(), range.end.size()) > kMaxScanBoundSize) {
+  if (!scan_mutex_.try_lock()) {
+    return;
+  }
+  const UniqueLock lock(scan_mutex_, std::adopt_lock);
+  if (std::max(range.begin.size(), range.end.size()) > kMaxScanBoundSize) {
     return;
   }
   Scan& scan =
@@ -61,13 +66,13 @@ bool HotSet::append_entries(Cursor& cursor, std::string& summary) {
       append_range(EntryType::kPage, keys, summary);
     };
     if (range_cache_.visit_hit_ranges(cursor.pages, append)) {
-      const std::lock_guard lock(scan_mutex_);
+      const LockGuard lock(scan_mutex_);
       cursor.phase = Cursor::Phase::kScans;
       cursor.scan_end_index = scan_count_;
     }
     return false;
   }
-  const std::lock_guard lock(scan_mutex_);
+  const LockGuard lock(scan_mutex_);
   cursor.scan_index = std::max(cursor.scan_index, scan_count_ - scans_.size());
   const uint64_t end_index = std::min(cursor.scan_end_index, cursor.scan_index + kScansPerLock);
   for (; cursor.scan_index < end_index; ++cursor.scan_index) {
@@ -84,6 +89,7 @@ bool HotSet::append_entries(Cursor& cursor, std::string& summary) {
 }
 
 void HotSet::load_summary(std::string_view summary, const std::function<void()>& on_entry_loaded) {
+  std::vector<std::string_view> value_keys;
   for (ByteReader reader(summary, sql_state::kProtocolViolation); !reader.is_at_end();) {
     const auto type = reader.read_fixed<uint8_t>();
     const std::string_view key = reader.read_string();
@@ -92,8 +98,8 @@ void HotSet::load_summary(std::string_view summary, const std::function<void()>&
     };
     switch (static_cast<EntryType>(type)) {
       case EntryType::kValue:
-        load_value(key);
-        break;
+        value_keys.push_back(key);
+        continue;
       case EntryType::kPage:
         load_range(read_range(), Direction::kForward, SIZE_MAX);
         break;
@@ -108,6 +114,12 @@ void HotSet::load_summary(std::string_view summary, const std::function<void()>&
     }
     on_entry_loaded();
   }
+  // In key order, consecutive reads share memtable nodes, filters and index blocks.
+  std::ranges::sort(value_keys);
+  for (const std::string_view key : value_keys) {
+    load_value(key);
+    on_entry_loaded();
+  }
 }
 
 // The cache rejects a value if its shard was written during the read, which is likely during a
@@ -115,7 +127,7 @@ void HotSet::load_summary(std::string_view summary, const std::function<void()>&
 void HotSet::load_value(std::string_view key) {
   std::string value;
   for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
-    if (value_cache_.find_value(key, ValueCache::kNewestState, value) ||
+    if (value_cache_.find_value(key, kNewestState, value) ||
         !store_.read_value(nullptr, key, value)) {
       return;
     }

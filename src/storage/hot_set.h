@@ -1,9 +1,9 @@
 #pragma once
 
 #include <functional>
-#include <mutex>
 #include <vector>
 
+#include "common/mutex.h"
 #include "storage/range_cache.h"
 #include "storage/value_cache.h"
 
@@ -53,9 +53,9 @@ class HotSet {
   ValueCache& value_cache_;
   RangeCache& range_cache_;
 
-  std::mutex scan_mutex_;
-  std::vector<Scan> scans_;  // A ring buffer.
-  uint64_t scan_count_ = 0;
+  Mutex scan_mutex_;
+  std::vector<Scan> scans_ GUARDED_BY(scan_mutex_);  // A ring buffer.
+  uint64_t scan_count_ GUARDED_BY(scan_mutex_) = 0;
 };
 
 }  // namespace walshift::storage

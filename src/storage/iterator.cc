@@ -17,8 +17,10 @@ namespace {
 // continues with a Readahead.
 class ChunkedIterator final : public Iterator {
  public:
-  ChunkedIterator(rocksdb::DB& database, SnapshotPtr snapshot, KeyRange range, Direction direction)
+  ChunkedIterator(rocksdb::DB& database, SnapshotPtr snapshot, KeyRange range, Direction direction,
+                  GapCache* gaps = nullptr)
       : database_(database),
+        gaps_(gaps),
         snapshot_(std::move(snapshot)),
         range_(std::move(range)),
         direction_(direction),
@@ -67,7 +69,14 @@ class ChunkedIterator final : public Iterator {
     if (uses_io_pool_) {
       runtime::run_blocking([this] { copy_entries(); });
     }
+<<<<<<< HEAD
     check_read_status(database_, source_->get_status(), "scan");
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    check_status(source_->get_status(), "scan");
+=======
+    check_status(source_->get_status(), "scan");
+    source_->report_gaps();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     is_exhausted_ = source_->is_exhausted();
     if (is_exhausted_) {
       return;
@@ -93,12 +102,13 @@ class ChunkedIterator final : public Iterator {
       rocksdb::ReadOptions options;
       options.snapshot = snapshot_.get();
       options.max_skippable_internal_keys = uses_io_pool_ ? 0 : kMaxSkippedKeyCount;
-      source_.emplace(database_, options, range_, direction_);
+      source_.emplace(database_, options, range_, direction_, gaps_);
     }
     source_->read_chunk(chunk_entry_count_, kMaxChunkBytes, chunk_);
   }
 
   rocksdb::DB& database_;
+  GapCache* const gaps_;
   const SnapshotPtr snapshot_;
   KeyRange range_;  // What source_ has not returned yet.
   const Direction direction_;
@@ -133,10 +143,12 @@ std::unique_ptr<Iterator> Store::create_iterator(SnapshotPtr snapshot, KeyRange 
   const Sequence sequence = snapshot->GetSequenceNumber();
   auto read_range = [this, snapshot = std::move(snapshot), direction](KeyRange keys) {
     hot_set_->record_scan(keys, direction);
-    return create_stored_iterator(*database_, snapshot, std::move(keys), direction);
+    return std::make_unique<ChunkedIterator>(*database_, snapshot, std::move(keys), direction,
+                                             &range_cache_->get_gaps());
   };
   if (direction == Direction::kBackward) {
-    return read_range(std::move(range));
+    return create_backward_caching_iterator(*range_cache_, sequence, std::move(range),
+                                            std::move(read_range), fill_counter);
   }
   return create_caching_iterator(*range_cache_, sequence, std::move(range), std::move(read_range),
                                  fill_counter);

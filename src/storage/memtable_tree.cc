@@ -84,28 +84,41 @@ MemtableTree::Node* MemtableTree::create_node(size_t height, std::span<const Slo
   return &node;
 }
 
+bool MemtableTree::is_before(Prefix prefix, const Entry& entry, const Boundary& boundary) const {
+  if (prefix != boundary.prefix) {
+    return prefix < boundary.prefix;
+  }
+  const int comparison =
+      boundary.internal_key.empty() ? 0 : comparator_(entry, boundary.internal_key);
+  return comparison < 0 || (comparison == 0 && boundary.is_after_equal_entries);
+}
+
 size_t MemtableTree::count_slots_before(const Node& node, Order order,
                                         const Boundary& boundary) const {
   size_t low = node.height > 0 ? 1 : 0;
   for (size_t high = order.get_count(); low < high;) {
     const size_t middle = (low + high) / 2;
     const size_t slot_index = order.get_slot(middle);
-    bool is_before = node.prefixes[slot_index] < boundary.prefix;
-    if (node.prefixes[slot_index] == boundary.prefix) {
-      const int comparison = boundary.internal_key.empty()
-                                 ? 0
-                                 : comparator_(node.entries[slot_index], boundary.internal_key);
-      is_before = comparison < 0 || (comparison == 0 && boundary.is_after_equal_entries);
-    }
-    low = is_before ? middle + 1 : low;
-    high = is_before ? high : middle;
+    const bool is_lower = is_before(node.prefixes[slot_index], node.entries[slot_index], boundary);
+    low = is_lower ? middle + 1 : low;
+    high = is_lower ? high : middle;
   }
   return low;
 }
 
 void MemtableTree::insert_entry(Entry entry) {
+  const Boundary boundary = make_boundary(get_internal_key(entry), false);
+  if (last_leaf_ != nullptr && last_leaf_->order.load().get_count() < kSlotCount &&
+      (next_leaf_slot_.entry == nullptr ||
+       !is_before(next_leaf_slot_.prefix, next_leaf_slot_.entry, boundary)) &&
+      is_before(last_slot_.prefix, last_slot_.entry, boundary)) {
+    insert_below(*last_leaf_, boundary, entry);
+    return;
+  }
+  last_leaf_ = nullptr;
+  next_leaf_slot_ = {};
   Node& root = *root_.load();
-  const Split split = insert_below(root, make_boundary(get_internal_key(entry), false), entry);
+  const Split split = insert_below(root, boundary, entry);
   if (split.right != nullptr) {
     root_ = create_node(root.height + 1,
                         std::array{make_parent_slot(*split.left), make_parent_slot(*split.right)});
@@ -118,6 +131,9 @@ MemtableTree::Split MemtableTree::insert_below(Node& node, const Boundary& bound
   Slot slot{boundary.prefix, entry};
   Split child_split;
   if (node.height > 0) {
+    if (rank < order.get_count()) {
+      next_leaf_slot_ = read_slot(node, order.get_slot(rank));
+    }
     child_split = insert_below(*load_child(node, order.get_slot(rank - 1)), boundary, entry);
     if (child_split.right == nullptr) {
       return {};
@@ -132,6 +148,9 @@ MemtableTree::Split MemtableTree::insert_below(Node& node, const Boundary& bound
     // After add_slot: a reader that finds the left half must also find the right half.
     static_cast<InnerNode&>(node).children[order.get_slot(rank - 1)].store(
         child_split.left, std::memory_order_release);
+  } else {
+    last_leaf_ = &node;
+    last_slot_ = slot;
   }
   return {};
 }

@@ -98,6 +98,7 @@ class MemtableTree {
   Node& allocate_node(NodePool<NodeType>& pool);
   Node* create_node(size_t height, std::span<const Slot> slots);
 
+  bool is_before(Prefix prefix, const Entry& entry, const Boundary& boundary) const;
   size_t count_slots_before(const Node& node, Order order, const Boundary& boundary) const;
   Split insert_below(Node& node, const Boundary& boundary, Entry entry);
   Split split_node(Node& node, size_t rank, const Slot& slot, Node* previous_child);
@@ -107,6 +108,11 @@ class MemtableTree {
   NodePool<InnerNode> inner_nodes_;
   std::atomic<size_t> memory_size_ = 0;
   std::atomic<Node*> root_;
+
+  // Where the writer inserted last. A batch is sorted, so its next key often belongs there too.
+  alignas(64) Node* last_leaf_ = nullptr;  // Null after a split.
+  Slot last_slot_;
+  Slot next_leaf_slot_;  // The lower bound of the next leaf. Its entry is null if there is none.
 };
 
 // A position in a tree, which must outlive it. Not thread-safe.

@@ -3,15 +3,17 @@
 #include <fcntl.h>
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
+#include <rocksdb/perf_context.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <system_error>
 
+#include "common/activity_counters.h"
 #include "common/log.h"
 #include "storage/read_timer.h"
-#include "storage/waiting_file.h"
+#include "storage/retrying_file.h"
 
 namespace walshift::storage {
 namespace {
@@ -50,6 +52,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       }
     }
     *result = {buffer, total_size};
+    count_activity(Activity::kBlockReads);
     return rocksdb::IOStatus::OK();
   }
 
@@ -61,7 +64,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
 class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
   NonblockingFileSystem()
-      : FileSystemWrapper(make_waiting_file_system(rocksdb::FileSystem::Default())) {}
+      : FileSystemWrapper(make_retrying_file_system(rocksdb::FileSystem::Default())) {}
 
   const char* Name() const override { return "walshift.nonblocking"; }
 
@@ -99,7 +102,11 @@ NonblockingReadScope::NonblockingReadScope() {
   has_read_failed = false;
 }
 
-NonblockingReadScope::~NonblockingReadScope() { is_nonblocking = false; }
+NonblockingReadScope::~NonblockingReadScope() {
+  is_nonblocking = false;
+  count_activity(Activity::kBlockHits,
+                 std::exchange(rocksdb::get_perf_context()->block_cache_hit_count, 0));
+}
 
 bool NonblockingReadScope::has_failed_read() const { return has_read_failed; }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/prefetch.h"
 #include "storage/rocksdb_adapter.h"
 
 namespace walshift::storage {
@@ -15,7 +16,7 @@ constexpr uint8_t kMaxUnreadWriteCount = 4;
 constexpr size_t kMaxLogLength = 1024;
 constexpr size_t kMaxSkippedPageCount = 64;
 
-size_t get_memory_size(const Page& page) {
+size_t get_page_size(const Page& page) {
   constexpr size_t kOverheadSize = 256;
   return kOverheadSize + page.range.begin.size() + 2 * page.range.end.size() +
          page.entries.capacity();
@@ -79,10 +80,32 @@ size_t find_entry_offset(std::string_view entries, std::string_view key) {
   return offset;
 }
 
+std::string read_page_entries(Iterator& source, bool is_first_page) {
+  constexpr size_t kFirstPageEntryCount = 16;
+  const size_t max_entry_count = is_first_page ? kFirstPageEntryCount : SIZE_MAX;
+  std::string entries;
+  entries.reserve(RangeCache::kPageSize - 1);
+  for (size_t count = 0; count < max_entry_count && source.is_valid(); ++count, source.advance()) {
+    const PageEntry entry{source.get_key(), source.get_value()};
+    if (count > 0 && entries.size() + entry.get_size() >= RangeCache::kPageSize) {
+      break;
+    }
+    entry.append_to(entries);
+  }
+  return entries;
+}
+
+const PagePtr& RangeCache::record_hit(Slot& slot) {
+  slot.is_referenced = true;
+  slot.unread_write_count = 0;
+  slot.last_hit_number = ++hit_count_;
+  return slot.page;
+}
+
 RangeCache::Lookup RangeCache::find_pages(std::string_view key, std::string_view end_key,
                                           Sequence sequence, size_t max_page_count) {
   Lookup lookup;
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   size_t skipped_count = 0;
   for (auto slot = sequence <= sequence_ ? slots_.upper_bound(key) : slots_.end();
        slot != slots_.end() && slot->second.page->range.begin < end_key; ++slot) {
@@ -97,10 +120,7 @@ RangeCache::Lookup RangeCache::find_pages(std::string_view key, std::string_view
       end_key = page->range.begin;
       break;
     }
-    slot->second.is_referenced = true;
-    slot->second.unread_write_count = 0;
-    slot->second.last_hit_number = ++hit_count_;
-    lookup.pages.push_back(page);
+    lookup.pages.push_back(record_hit(slot->second));
     key = page->range.end;
     if (lookup.pages.size() == max_page_count) {
       break;
@@ -113,10 +133,33 @@ RangeCache::Lookup RangeCache::find_pages(std::string_view key, std::string_view
   return lookup;
 }
 
+RangeCache::Lookup RangeCache::find_last_page(const KeyRange& range, Sequence sequence) {
+  const LockGuard guard(mutex_);
+  auto slot = slots_.lower_bound(range.end);
+  if (slot != slots_.end() && slot->second.page->range.begin < range.end) {
+    ++slot;
+  }
+  std::string_view next_key = range.begin;
+  size_t skipped_count = 0;
+  while (sequence <= sequence_ && slot != slots_.begin() && std::prev(slot)->first > range.begin) {
+    const Page& page = *(--slot)->second.page;
+    if (page.sequence > sequence && ++skipped_count < kMaxSkippedPageCount) {
+      continue;
+    }
+    if (page.range.end >= range.end) {
+      return {.pages = {record_hit(slot->second)}};
+    }
+    next_key = page.range.end;
+    break;
+  }
+  keys_since_miss_ = 0;
+  return {.next_key = std::string(next_key)};
+}
+
 bool RangeCache::visit_hit_ranges(Cursor& cursor,
                                   const std::function<void(const KeyRange&)>& visit_range) {
   constexpr size_t kPagesPerLock = 64;
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (cursor.key.empty()) {
     cursor.previous_hit_count = std::exchange(cursor.hit_count, hit_count_);
     if (cursor.previous_hit_count == hit_count_) {
@@ -135,10 +178,10 @@ bool RangeCache::visit_hit_ranges(Cursor& cursor,
 }
 
 void RangeCache::insert_page(PagePtr page, bool may_evict) {
-  const size_t size = get_memory_size(*page);
-  const std::lock_guard guard(mutex_);
+  const size_t size = get_page_size(*page);
+  UniqueLock lock(mutex_);
   keys_since_miss_ = 0;
-  if (page->entries.size() > kMaxPageSize || (!may_evict && size_bytes_ + size > capacity_bytes_) ||
+  if (page->entries.size() > kMaxPageSize || (!may_evict && size > get_budget().get_free_size()) ||
       page->sequence > sequence_ || is_written_since_read(*page)) {
     return;
   }
@@ -146,9 +189,17 @@ void RangeCache::insert_page(PagePtr page, bool may_evict) {
   if (next == slots_.end() || next->second.page->range.begin >= page->range.end) {
     const std::string& end_key = page->range.end;
     slots_.try_emplace(next, end_key, Slot{std::move(page)});
-    size_bytes_ += size;
-    evict_pages();
+    record_size_change(0, size);
+    lock.unlock();
+    get_budget().enforce_capacity();
   }
+}
+
+PagePtr RangeCache::add_scanned_page(Page page, CacheFillCounter& fill_counter) {
+  const size_t fill_size = fill_counter += page.entries.size();
+  PagePtr shared_page = std::make_shared<const Page>(std::move(page));
+  insert_page(shared_page, /*may_evict=*/fill_size <= get_budget().get_capacity() / 8);
+  return shared_page;
 }
 
 bool RangeCache::is_written_since_read(const Page& page) const {
@@ -165,27 +216,28 @@ bool RangeCache::is_written_since_read(const Page& page) const {
 }
 
 RangeCache::SlotMap::iterator RangeCache::erase_slot(SlotMap::iterator slot) {
-  size_bytes_ -= get_memory_size(*slot->second.page);
+  record_size_change(get_page_size(*slot->second.page), 0);
   return slots_.erase(slot);
 }
 
 // The clock algorithm, in key order.
-void RangeCache::evict_pages() {
-  if (size_bytes_ <= capacity_bytes_) {
-    return;
+size_t RangeCache::advance_eviction() {
+  const LockGuard guard(mutex_);
+  if (slots_.empty()) {
+    return 0;
   }
-  auto slot = slots_.lower_bound(clock_hand_);
-  for (size_t skipped_count = 0; size_bytes_ > capacity_bytes_;) {
-    if (slot == slots_.end()) {
-      slot = slots_.begin();
-    } else if (std::exchange(slot->second.is_referenced, false) &&
-               ++skipped_count < kMaxSkippedPageCount) {
-      ++slot;
-    } else {
-      slot = erase_slot(slot);
-    }
+  auto slot = slots_.upper_bound(clock_hand_);
+  if (slot == slots_.end()) {
+    slot = slots_.begin();
   }
-  clock_hand_ = slot == slots_.end() ? "" : slot->first;
+  clock_hand_ = slot->first;
+  const size_t size = get_page_size(*slot->second.page);
+  if (!std::exchange(slot->second.is_referenced, false) ||
+      ++spared_page_count_ == kMaxSkippedPageCount) {
+    spared_page_count_ = 0;
+    erase_slot(slot);
+  }
+  return size;
 }
 
 // While no scan misses, no key is copied.
@@ -236,7 +288,7 @@ void RangeCache::apply_writes(std::span<const Mutation> mutations,
                               std::span<const KeyRange> changed_ranges, Sequence sequence,
                               ValuePatcher& patcher) {
   std::vector<PageWrite> writes;
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   log_keys(mutations, !changed_ranges.empty(), sequence);
   for (const KeyRange& range : changed_ranges) {
     for (auto slot = slots_.upper_bound(range.begin);
@@ -260,14 +312,15 @@ void RangeCache::apply_writes(std::span<const Mutation> mutations,
       continue;
     }
     if (write.new_page) {
-      size_bytes_ += get_memory_size(*write.new_page) - get_memory_size(*write.old_page);
+      record_size_change(get_page_size(*write.old_page), get_page_size(*write.new_page));
       slot->second.page = std::move(write.new_page);
     } else {
       erase_slot(slot);
     }
   }
-  evict_pages();
   sequence_ = sequence;
+  lock.unlock();
+  get_budget().enforce_capacity();
 }
 
 }  // namespace walshift::storage

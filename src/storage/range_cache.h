@@ -6,11 +6,13 @@
 #include <cstring>
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <string>
 
+#include "common/mutex.h"
 #include "storage/batch.h"
+#include "storage/cache_budget.h"
+#include "storage/gap_cache.h"
 
 namespace walshift::storage {
 
@@ -46,21 +48,17 @@ struct Page {
 };
 using PagePtr = std::shared_ptr<const Page>;
 
-// Each entry's address depends on the entry before it, so the processor does not load them ahead.
-inline void prefetch_bytes(std::string_view bytes) {
-  constexpr size_t kCacheLineSize = 64;
-  for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) {
-    __builtin_prefetch(bytes.data() + offset);
-  }
-}
-
 // Returns the offset of the first of `entries` whose key is not below `key`, or their size.
 size_t find_entry_offset(std::string_view entries, std::string_view key);
+
+// Advances `source` past the entries of one page, and returns them in its order. A scan's first
+// page is short, since a scan below a LIMIT should not pay for a whole one.
+std::string read_page_entries(Iterator& source, bool is_first_page);
 
 // The newest entries of recently scanned key ranges, as disjoint pages that the store's writer
 // keeps current. Reading a page costs neither RocksDB's merge of levels nor its skipping of old
 // versions and deleted keys (journal/range-cache.md). Thread-safe, with one writer.
-class RangeCache {
+class RangeCache final : public CacheBudget::Cache {
  public:
   // A scan ends a page at this size of Page::entries.
   static constexpr size_t kPageSize = size_t{8} << 10;
@@ -77,19 +75,23 @@ class RangeCache {
     uint64_t hit_count = 0;           // At the start of this pass.
   };
 
-  RangeCache(size_t capacity_bytes, Sequence sequence)
-      : capacity_bytes_(capacity_bytes), sequence_(sequence), log_start_(sequence) {}
-
-  size_t get_capacity() const { return capacity_bytes_; }
+  RangeCache(const std::shared_ptr<CacheBudget>& budget, Sequence sequence)
+      : Cache(budget), sequence_(sequence), log_start_(sequence) {}
 
   // Finds pages that have the entries from `key` on in the state `sequence`, for a scan that ends
   // at `end_key`.
   Lookup find_pages(std::string_view key, std::string_view end_key, Sequence sequence,
                     size_t max_page_count);
 
+  // Likewise finds the page that has the last entries of `range`, for a backward scan.
+  Lookup find_last_page(const KeyRange& range, Sequence sequence);
+
   // Has no effect if `page` overlaps another or may have been written since its sequence, or if the
-  // cache is full and `may_evict` is false.
+  // budget is full and `may_evict` is false.
   void insert_page(PagePtr page, bool may_evict);
+  // Inserts and returns `page`. One long scan may fill free space, but it displaces only a part of
+  // the cache.
+  PagePtr add_scanned_page(Page page, CacheFillCounter& fill_counter);
 
   // Examines the next few pages, and visits those that find_pages has returned since the previous
   // pass of `cursor` began. Returns true at the end of a pass. `visit_range` runs under the mutex.
@@ -99,6 +101,9 @@ class RangeCache {
   // and by changing `changed_ranges` in any other way.
   void apply_writes(std::span<const Mutation> mutations, std::span<const KeyRange> changed_ranges,
                     Sequence sequence, ValuePatcher& patcher);
+
+  // For the ranges that scans read from RocksDB instead.
+  GapCache& get_gaps() { return gaps_; }
 
  private:
   struct Slot {
@@ -120,33 +125,41 @@ class RangeCache {
     PagePtr new_page;
   };
 
-  // These require mutex_.
-  SlotMap::iterator erase_slot(SlotMap::iterator slot);
-  bool is_written_since_read(const Page& page) const;
-  void evict_pages();
-  void log_keys(std::span<const Mutation> mutations, bool has_changed_ranges, Sequence sequence);
-  std::vector<PageWrite> list_page_writes(std::span<const Mutation> mutations);
+  size_t advance_eviction() override;
 
-  const size_t capacity_bytes_;
-  std::mutex mutex_;
-  SlotMap slots_;
-  size_t size_bytes_ = 0;
-  uint64_t hit_count_ = 0;
-  std::string clock_hand_;  // Where the next eviction starts.
-  Sequence sequence_;       // The pages reflect all writes up to this state.
+  const PagePtr& record_hit(Slot& slot) REQUIRES(mutex_);
+  SlotMap::iterator erase_slot(SlotMap::iterator slot) REQUIRES(mutex_);
+  bool is_written_since_read(const Page& page) const REQUIRES(mutex_);
+  void log_keys(std::span<const Mutation> mutations, bool has_changed_ranges, Sequence sequence)
+      REQUIRES(mutex_);
+  std::vector<PageWrite> list_page_writes(std::span<const Mutation> mutations) REQUIRES(mutex_);
+
+  Mutex mutex_;
+  SlotMap slots_ GUARDED_BY(mutex_);
+  uint64_t hit_count_ GUARDED_BY(mutex_) = 0;
+  std::string clock_hand_ GUARDED_BY(mutex_);  // The end of the last page that eviction has passed.
+  size_t spared_page_count_ GUARDED_BY(mutex_) = 0;  // Since the last eviction.
+  Sequence sequence_ GUARDED_BY(mutex_);  // The pages reflect all writes up to this state.
 
   // Every key written after log_start_, which validates the pages of scans that are in progress.
-  std::deque<WrittenKey> log_;
-  Sequence log_start_;
-  size_t keys_since_miss_ = 0;
+  std::deque<WrittenKey> log_ GUARDED_BY(mutex_);
+  Sequence log_start_ GUARDED_BY(mutex_);
+  size_t keys_since_miss_ GUARDED_BY(mutex_) = 0;
+
+  GapCache gaps_;
 };
+
+using RangeReader = std::function<std::unique_ptr<Iterator>(KeyRange)>;
 
 // Returns a forward iterator over `range` in the state `sequence`. It reads what `cache` lacks with
 // the iterators of `read_range`, and inserts that. `cache` must outlive it, like `fill_counter` if
 // that is not null.
-std::unique_ptr<Iterator> create_caching_iterator(
-    RangeCache& cache, Sequence sequence, KeyRange range,
-    std::function<std::unique_ptr<Iterator>(KeyRange)> read_range,
+std::unique_ptr<Iterator> create_caching_iterator(RangeCache& cache, Sequence sequence,
+                                                  KeyRange range, RangeReader read_range,
+                                                  CacheFillCounter* fill_counter = nullptr);
+// The same in descending order, which the iterators of `read_range` must have too.
+std::unique_ptr<Iterator> create_backward_caching_iterator(
+    RangeCache& cache, Sequence sequence, KeyRange range, RangeReader read_range,
     CacheFillCounter* fill_counter = nullptr);
 
 }  // namespace walshift::storage

@@ -2,15 +2,16 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
 #include <vector>
+
+#include "common/mutex.h"
 
 namespace walshift::storage {
 namespace {
 
 struct Registry {
-  std::mutex mutex;
-  std::vector<const std::atomic<TimePoint>*> start_times;
+  Mutex mutex;
+  std::vector<const std::atomic<TimePoint>*> start_times GUARDED_BY(mutex);
 };
 
 Registry& get_registry() {
@@ -22,12 +23,12 @@ Registry& get_registry() {
 // One per thread, so that a read writes no shared memory.
 struct ThreadState {
   ThreadState() {
-    const std::lock_guard lock(get_registry().mutex);
+    const LockGuard lock(get_registry().mutex);
     get_registry().start_times.push_back(&start_time);
   }
 
   ~ThreadState() {
-    const std::lock_guard lock(get_registry().mutex);
+    const LockGuard lock(get_registry().mutex);
     std::erase(get_registry().start_times, &start_time);
   }
 
@@ -45,7 +46,7 @@ ReadTimer::ReadTimer() {
 ReadTimer::~ReadTimer() { thread_state.start_time.store(kNoDeadline, std::memory_order_relaxed); }
 
 TimePoint get_oldest_read_start() {
-  const std::lock_guard lock(get_registry().mutex);
+  const LockGuard lock(get_registry().mutex);
   TimePoint oldest_time = kNoDeadline;
   for (const std::atomic<TimePoint>* start_time : get_registry().start_times) {
     oldest_time = std::min(oldest_time, start_time->load(std::memory_order_relaxed));

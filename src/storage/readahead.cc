@@ -7,7 +7,7 @@
 #include "common/memory_budget.h"
 #include "runtime/background_job.h"
 #include "storage/rocksdb_adapter.h"
-#include "storage/scan_slot.h"
+#include "storage/scan_permit.h"
 
 namespace walshift::storage {
 namespace {
@@ -23,7 +23,7 @@ bool can_add_segment(size_t segment_count) {
   const size_t memory_limit = get_work_memory_limit();
   return segment_count == 0 ||
          (segment_count < std::min(kMaxSegmentCount, memory_limit / 16 / kChunkCapacity) &&
-          ScanSlot::get_free_count() > 0 && get_reserved_work_memory() < memory_limit / 2);
+          ScanPermit::get_free_count() > 0 && get_reserved_work_memory() < memory_limit / 2);
 }
 
 // Returns zero if `chunk` is too small to predict anything.
@@ -40,9 +40,9 @@ KeyDistance predict_segment_width(const Chunk& chunk) {
 struct Readahead::Segment {
   KeyRange range;
   MemoryReservation reservation;
-  Chunk chunk;                   // The first entries of `range`.
-  bool is_complete = false;      // True if `range` has no others.
-  std::optional<ScanSlot> slot;  // While `job` runs.
+  Chunk chunk;                       // The first entries of `range`.
+  bool is_complete = false;          // True if `range` has no others.
+  std::optional<ScanPermit> permit;  // While `job` runs.
   // Uses the other members, so it is the last and ends first.
   std::optional<runtime::BackgroundJob> job;
 };
@@ -91,9 +91,9 @@ void Readahead::start_segments(KeyDistance segment_width) {
 void Readahead::start_job(Segment& segment) {
   segment.chunk = std::exchange(spare_chunk_, {});
   segment.chunk.entries.reserve(kChunkCapacity);
-  segment.slot.emplace();
+  segment.permit.emplace();
   segment.job.emplace([this, &segment] {
-    const absl::Cleanup slot_release = [&] { segment.slot.reset(); };
+    const absl::Cleanup permit_release = [&] { segment.permit.reset(); };
     read_segment(segment);
   });
 }

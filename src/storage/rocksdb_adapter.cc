@@ -19,7 +19,7 @@
 #include "storage/gradual_deletion.h"
 #include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
-#include "storage/waiting_file.h"
+#include "storage/retrying_file.h"
 #include "storage/write_pacer.h"
 
 namespace walshift::storage {
@@ -189,11 +189,14 @@ bool is_failed_merge(const rocksdb::Status& status) {
 rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   const size_t budget_bytes = get_store_memory_limit();
   rocksdb::Options options =
-      make_common_options(budget_bytes / 4, std::min(budget_bytes / 16, size_t{64} << 20));
-  // Each compaction of level 0 rewrites the whole next level, so the two have the same size.
+      make_common_options(budget_bytes / 4, std::min(budget_bytes / 8, size_t{128} << 20));
+  // Each compaction of level 0 rewrites the whole next level, so it waits for many files, and the
+  // two have about the same size: a file is half of its memtable (journal/compaction-cost.md).
+  options.level0_file_num_compaction_trigger = 8;
+  options.level0_slowdown_writes_trigger = 24;
   options.max_bytes_for_level_base =
-      options.write_buffer_size * options.level0_file_num_compaction_trigger;
-  options.target_file_size_base = std::max(options.write_buffer_size, size_t{32} << 20);
+      options.write_buffer_size / 2 * options.level0_file_num_compaction_trigger;
+  options.target_file_size_base = std::max(options.write_buffer_size / 2, size_t{32} << 20);
   options.rate_limiter = WritePacer::make_rate_limiter();
   // RocksDB's own deletion rate uses the wall clock, and deletes nothing after that is set back.
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(

@@ -7,7 +7,7 @@
 // Private to the storage module: how it configures RocksDB and represents values in it.
 namespace walshift::storage {
 
-// Uses half of the memory budget. The other half is for the ValueCache and the RangeCache.
+// Uses half of the store's memory with two memtables. The other half is the CacheBudget.
 rocksdb::Options make_rocksdb_options(const StoreOptions& options);
 rocksdb::Options make_read_only_options();
 rocksdb::Options make_temporary_options(size_t memory_size);
@@ -18,6 +18,9 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
                        std::string_view key, std::string& value);
 std::unique_ptr<Iterator> create_stored_iterator(rocksdb::DB& database, SnapshotPtr snapshot,
                                                  KeyRange range, Direction direction);
+
+// Sets `size` to the approximate bytes of `range` in files and memtables. Blocks the thread.
+rocksdb::Status estimate_stored_size(rocksdb::DB& database, const KeyRange& range, uint64_t& size);
 
 // Throws 53100, XX001 or 58030 unless `status` is OK.
 void throw_on_failure(const rocksdb::Status& status, std::string_view operation);

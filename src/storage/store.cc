@@ -15,13 +15,15 @@
 #include "runtime/task.h"
 #include "storage/batch.h"
 #include "storage/hot_set.h"
+#include "storage/key_filter.h"
 #include "storage/nonblocking_read.h"
 #include "storage/range_cache.h"
+#include "storage/range_erasure.h"
 #include "storage/range_reclaimer.h"
+#include "storage/retrying_file.h"
 #include "storage/rocksdb_adapter.h"
-#include "storage/scan_slot.h"
+#include "storage/scan_permit.h"
 #include "storage/value_cache.h"
-#include "storage/waiting_file.h"
 #include "storage/write_pacer.h"
 
 namespace walshift::storage {
@@ -94,26 +96,36 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   return true;
 }
 
+rocksdb::Status estimate_stored_size(rocksdb::DB& database, const KeyRange& range, uint64_t& size) {
+  const rocksdb::Range bounds(range.begin, range.end);
+  return database.GetApproximateSizes({.include_memtables = true}, database.DefaultColumnFamily(),
+                                      &bounds, 1, &size);
+}
+
 // Reduces a batch to one RocksDB operation per key where it can, and keeps the caches current.
 class Store::Writer {
  public:
-  Writer(rocksdb::DB& database, RangeCache& range_cache, const StoreOptions& options)
+  Writer(rocksdb::DB& database, const std::shared_ptr<CacheBudget>& budget, RangeCache& range_cache,
+         const StoreOptions& options)
       : database_(database),
         range_cache_(range_cache),
-        cache_(get_store_memory_limit() / 4),
+        cache_(budget),
         patcher_(options.apply_patch) {}
 
   ValueCache& get_value_cache() { return cache_; }
 
   // Thread-safe. Returns false if `key` is absent.
   bool read_value(const rocksdb::Snapshot* snapshot, std::string_view key, std::string& value) {
-    Sequence sequence =
-        snapshot != nullptr ? snapshot->GetSequenceNumber() : ValueCache::kNewestState;
+    Sequence sequence = snapshot != nullptr ? snapshot->GetSequenceNumber() : kNewestState;
     if (cache_.find_value(key, sequence, value)) {
       return true;
     }
+    if (key_filter_.is_absent(key, sequence)) {
+      return false;
+    }
     sequence = std::min(sequence, database_.GetLatestSequenceNumber());
     if (!read_stored_value(database_, snapshot, key, value)) {
+      key_filter_.record_miss(key);
       return false;
     }
     cache_.insert_value(key, sequence, value);
@@ -126,7 +138,10 @@ class Store::Writer {
   }
 
   void write_batch(Batch& batch, Lsn applied_lsn) {
-    rocksdb::WriteBatch output(size_t{8} << 10);
+    key_filter_.remove_tables(batch.get_erased_ranges());
+    expand_small_erased_ranges(database_, batch);
+    rocksdb::WriteBatch output(batch.get_size() +
+                               kOperationOverheadSize * (batch.get_mutations().size() + 2));
     encode_versioned_value({applied_lsn, {}}, value_);
     check_status(output.Put(kAppliedLsnKey, value_), "write");
     batch.sort_mutations();
@@ -137,6 +152,7 @@ class Store::Writer {
     }
     reclaimer_.save_ranges(batch.get_erased_ranges(), output);
     const Sequence sequence = database_.GetLatestSequenceNumber() + output.Count();
+    range_cache_.get_gaps().begin_write(batch.get_mutations(), sequence);
     cache_.begin_write(batch, sequence);
     rocksdb::WriteOptions options;
     options.disableWAL = true;
@@ -151,14 +167,33 @@ class Store::Writer {
     check_status(status, "write");
     WALSHIFT_CHECK(database_.GetLatestSequenceNumber() == sequence);
     pacer_.record_write(output.GetDataSize());
+    key_filter_.apply_writes(batch, sequence);
+    cache_.get_budget().set_reserved_size(key_filter_.get_memory_size() +
+                                          pacer_.get_excess_memtable_size());
     cache_.finish_write(batch, sequence, patcher_);
     range_cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(), sequence, patcher_);
+<<<<<<< HEAD
     reclaimer_.add_ranges(batch.get_erased_ranges(), sequence);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    for (const KeyRange& range : batch.get_erased_ranges()) {
+      reclaimer_.add_range(range, sequence);
+    }
+=======
+    for (const KeyRange& range : batch.get_erased_ranges()) {
+      reclaimer_.add_range(range, sequence);
+    }
+    for (const KeyRange& range : batch.get_compacted_ranges()) {
+      reclaimer_.add_range(range, sequence);
+    }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
  private:
   // A read folds all merge operands of its key, so a frequently patched key is rewritten whole.
   static constexpr size_t kMaxOperandCount = 8;
+
+  // A type, two lengths and an LSN.
+  static constexpr size_t kOperationOverheadSize = 16;
 
   struct OperandCounter {
     uint8_t hash_tag = 0;
@@ -231,6 +266,7 @@ class Store::Writer {
   rocksdb::DB& database_;
   RangeCache& range_cache_;
   ValueCache cache_;
+  KeyFilter key_filter_{database_, get_store_memory_limit() / 8};
   ValuePatcher patcher_;
   WritePacer pacer_{database_};
   RangeReclaimer reclaimer_{database_};
@@ -278,9 +314,9 @@ Store::Store(const StoreOptions& options)
   check_status(rocksdb::DB::Open(rocksdb_options, options.directory, &database), "open");
   database_.reset(database);
   set_waiting_for_space(true);
-  range_cache_ = std::make_unique<RangeCache>(get_store_memory_limit() / 4,
-                                              database_->GetLatestSequenceNumber());
-  writer_ = std::make_unique<Writer>(*database_, *range_cache_, options);
+  const auto budget = std::make_shared<CacheBudget>(get_store_memory_limit() / 2);
+  range_cache_ = std::make_unique<RangeCache>(budget, database_->GetLatestSequenceNumber());
+  writer_ = std::make_unique<Writer>(*database_, budget, *range_cache_, options);
   hot_set_ = std::make_unique<HotSet>(*this, writer_->get_value_cache(), *range_cache_);
 }
 
@@ -290,14 +326,14 @@ uint64_t Store::get_compaction_count() const { return compaction_counter_->count
 
 void Store::write_batch(Batch& batch, Lsn applied_lsn) {
   writer_->write_batch(batch, applied_lsn);
-  ScanSlot::record_written_keys(batch.get_mutations().size());
+  ScanPermit::record_written_keys(batch.get_mutations().size());
   batch.clear();
 }
 
 bool Store::is_backlogged() const {
   const Backlog backlog = get_backlog(*database_);
-  // RocksDB delays all writes from 3 immutable memtables, 20 files in level 0 or 64 GB pending.
-  return backlog.immutable_memtable_count >= 2 || backlog.level_0_file_count >= 14 ||
+  // RocksDB delays all writes from 3 immutable memtables, 24 files in level 0 or 64 GB pending.
+  return backlog.immutable_memtable_count >= 2 || backlog.level_0_file_count >= 18 ||
          backlog.compaction_size >= uint64_t{32} << 30;
 }
 
@@ -333,17 +369,13 @@ void Store::flush() {
 }
 
 uint64_t Store::estimate_size(const KeyRange& range) const {
-  const rocksdb::Range bounds(range.begin, range.end);
   uint64_t size = 0;
-  runtime::run_blocking([&] {
-    check_status(
-        database_->GetApproximateSizes({.include_memtables = true},
-                                       database_->DefaultColumnFamily(), &bounds, 1, &size),
-        "size estimation");
-  });
+  runtime::run_blocking(
+      [&] { check_status(estimate_stored_size(*database_, range, size), "size estimation"); });
   return size;
 }
 
+<<<<<<< HEAD
 void Store::check_files_exist() const {
   const auto list_files = [this] {
     std::vector<std::string> names;
@@ -368,6 +400,21 @@ void Store::check_files_exist() const {
       check_status(rocksdb::Status::Corruption("missing file", database_->GetName() + name), "use");
     }
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+std::vector<Path> Store::list_table_files() const {
+  // GetLiveFilesMetaData would copy far more under the mutex that each new snapshot needs.
+  std::vector<std::string> names;
+  uint64_t manifest_size = 0;
+  check_status(database_->GetLiveFiles(names, &manifest_size, /*flush_memtable=*/false), "list");
+  std::vector<Path> paths;
+  for (const std::string& name : names) {
+    if (name.ends_with(".sst")) {
+      paths.emplace_back(database_->GetName() + name);  // Each name starts with a slash.
+    }
+  }
+  return paths;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void Store::export_checkpoint(const Path& output_directory) {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/file.h"
 #include "common/identifiers.h"
@@ -118,6 +119,9 @@ class Store {
 
   // Returns the approximate bytes of `range` in files and memtables.
   uint64_t estimate_size(const KeyRange& range) const;
+
+  // Returns the table files in use. A compaction can remove or truncate one at any time.
+  std::vector<Path> list_table_files() const;
 
   // Returns the number of compactions since the store was opened.
   uint64_t get_compaction_count() const;

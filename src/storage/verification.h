@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "common/file.h"
 
 namespace walshift::storage {
@@ -7,5 +9,9 @@ namespace walshift::storage {
 // Reads a file of an exported store, and throws XX001 for a wrong checksum. The manifest is read
 // with the file CURRENT. Blocks on the disk.
 void verify_store_file(const Path& path);
+
+// The same for a file of an open store, without recording corruption (common/corruption.h). Calls
+// `on_read`, which may wait and throw, after each read of a table file.
+void scan_store_file(const Path& path, const std::function<void(size_t size)>& on_read);
 
 }  // namespace walshift::storage

@@ -5,15 +5,22 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
 #include <thread>
 #include <utility>
+
+#include "common/arithmetic.h"
+#include "common/mutex.h"
 
 namespace walshift::storage {
 
 constexpr int64_t kMinBytesPerSecond = int64_t{24} << 20;
 constexpr int64_t kMaxDoublingCount = 8;
+<<<<<<< HEAD
 constexpr int64_t kProgressUnitSize = int64_t{4} << 20;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+constexpr int kMaxLateFileCount = 3;  // Those that enter level 0 while its compaction is due.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 constexpr Duration kHalvingInterval = 1s;
 constexpr Duration kBurstDuration = 10ms;
 
@@ -29,7 +36,7 @@ class SleepingRateLimiter final : public rocksdb::RateLimiter {
   void Request(int64_t size, Priority, rocksdb::Statistics*) override {
     total_size_ += size;
     ++request_count_;
-    std::unique_lock lock(mutex_);
+    UniqueLock lock(mutex_);
     const TimePoint grant_time = std::max(next_grant_time_, get_monotonic_time() - kBurstDuration);
     next_grant_time_ = grant_time + Duration(1s) * size / bytes_per_second_.load();
     lock.unlock();
@@ -46,8 +53,8 @@ class SleepingRateLimiter final : public rocksdb::RateLimiter {
   std::atomic<int64_t> bytes_per_second_ = kMinBytesPerSecond;
   std::atomic<int64_t> total_size_ = 0;
   std::atomic<int64_t> request_count_ = 0;
-  std::mutex mutex_;
-  TimePoint next_grant_time_;
+  Mutex mutex_;
+  TimePoint next_grant_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace
@@ -70,7 +77,10 @@ std::shared_ptr<rocksdb::RateLimiter> WritePacer::make_rate_limiter() {
 WritePacer::WritePacer(rocksdb::DB& database)
     : database_(database),
       limiter_(database.GetOptions().rate_limiter),
-      check_interval_size_(database.GetOptions().write_buffer_size / 8) {}
+      check_interval_size_(database.GetOptions().write_buffer_size / 8),
+      memtable_size_(database.GetOptions().write_buffer_size),
+      max_level_0_file_count_(database.GetOptions().level0_file_num_compaction_trigger +
+                              kMaxLateFileCount) {}
 
 void WritePacer::record_write(size_t size) {
   const TimePoint now = get_monotonic_time();
@@ -78,6 +88,9 @@ void WritePacer::record_write(size_t size) {
       std::max<int64_t>(doubling_count_ - (now - change_time_) / kHalvingInterval, 0);
   written_size_ += size;
   const bool is_behind = written_size_ >= check_interval_size_ && check_backlog();
+  if (excess_memtable_size_ > 0) {  // A few small writes must return the memory too.
+    update_excess_size(get_backlog(database_));
+  }
   if (is_behind || doubling_count != doubling_count_) {
     doubling_count_ = std::min(doubling_count + (is_behind ? 1 : 0), kMaxDoublingCount);
     change_time_ = now;
@@ -89,12 +102,18 @@ uint64_t WritePacer::get_background_write_count() const {
   return limiter_->GetTotalBytesThrough() / kProgressUnitSize;
 }
 
+void WritePacer::update_excess_size(const Backlog& backlog) {
+  excess_memtable_size_ =
+      subtract_saturating(backlog.immutable_memtable_count, uint64_t{1}) * memtable_size_;
+}
+
 bool WritePacer::check_backlog() {
   written_size_ = 0;
   const Backlog backlog = get_backlog(database_);
+  update_excess_size(backlog);
   const bool is_flushing = backlog.immutable_memtable_count > 0;
   const bool is_flush_slow = std::exchange(was_flushing_, is_flushing) && is_flushing;
-  return is_flush_slow || backlog.level_0_file_count >= 8 ||
+  return is_flush_slow || backlog.level_0_file_count > max_level_0_file_count_ ||
          backlog.compaction_size >= uint64_t{1} << 30;
 }
 

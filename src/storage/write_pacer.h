@@ -35,13 +35,20 @@ class WritePacer {
   // disk shows no progress for seconds. Thread-safe.
   uint64_t get_background_write_count() const;
 
+  // Returns the size of the memtables beyond two, at the last check.
+  size_t get_excess_memtable_size() const { return excess_memtable_size_; }
+
  private:
   // Returns true if the rate is too low.
   bool check_backlog();
+  void update_excess_size(const Backlog& backlog);
 
   rocksdb::DB& database_;
   const std::shared_ptr<rocksdb::RateLimiter> limiter_;
   const size_t check_interval_size_;
+  const size_t memtable_size_;
+  const uint64_t max_level_0_file_count_;
+  size_t excess_memtable_size_ = 0;
   size_t written_size_ = 0;
   bool was_flushing_ = false;
   int64_t doubling_count_ = 0;  // Of the minimum rate.

@@ -1,6 +1,5 @@
 #include "transaction/conflict_errors.h"
 
-#include "transaction/transaction.h"
 #include "types/format.h"
 
 namespace walshift::transaction {
@@ -47,17 +46,16 @@ void throw_concurrent_write(std::string_view operation) {
               operation);
 }
 
-void throw_unique_violation(Transaction& transaction, const catalog::Table& table,
-                            const catalog::Index& index, const RowValues& values,
-                            bool is_index_build) {
-  const catalog::Schema* schema = transaction.get_catalog()->find_schema(table.schema_oid);
+void throw_unique_violation(const catalog::Catalog& catalog, IndexEvaluator* evaluator,
+                            const catalog::Table& table, const catalog::Index& index,
+                            const RowValues& values, bool is_index_build) {
+  const catalog::Schema* schema = catalog.find_schema(table.schema_oid);
   throw Error(sql_state::kUniqueViolation, "{} \"{}\"",
               is_index_build ? "could not create unique index"
                              : "duplicate key value violates unique constraint",
               index.name)
-      .with_detail(
-          format_index_key(table, index, values, transaction.get_options().index_evaluator) +
-          (is_index_build ? " is duplicated." : " already exists."))
+      .with_detail(format_index_key(table, index, values, evaluator) +
+                   (is_index_build ? " is duplicated." : " already exists."))
       .with_field(ErrorField::kSchema, schema != nullptr ? schema->name : "")
       .with_field(ErrorField::kTable, table.name)
       .with_field(ErrorField::kConstraint, index.name);

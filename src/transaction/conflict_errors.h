@@ -1,10 +1,9 @@
 #pragma once
 
+#include "catalog/catalog.h"
 #include "transaction/scan.h"
 
 namespace walshift::transaction {
-
-class Transaction;
 
 // Returns "Key (a, b)=(1, 2)" for an error detail. `values` is a whole row.
 std::string format_key(const catalog::Table& table,
@@ -15,8 +14,8 @@ std::string format_key(const catalog::Table& table,
 [[noreturn]] void throw_concurrent_write(std::string_view operation);
 
 // Throws 23505 for the whole row `values`.
-[[noreturn]] void throw_unique_violation(Transaction& transaction, const catalog::Table& table,
-                                         const catalog::Index& index, const RowValues& values,
-                                         bool is_index_build = false);
+[[noreturn]] void throw_unique_violation(const catalog::Catalog& catalog, IndexEvaluator* evaluator,
+                                         const catalog::Table& table, const catalog::Index& index,
+                                         const RowValues& values, bool is_index_build = false);
 
 }  // namespace walshift::transaction

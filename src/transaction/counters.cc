@@ -1,10 +1,13 @@
 #include "transaction/counters.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "common/mutex.h"
 #include "transaction/keys.h"
-#include "transaction/primary_state.h"
 #include "transaction/record/commit_record.h"
+#include "transaction/term_log.h"
 
 namespace walshift::transaction {
 namespace {
@@ -50,6 +53,19 @@ const catalog::Sequence& get_row_id_sequence() {
   return sequence;
 }
 
+void encode_xid_end(Xid xid, std::string& payload) {
+  std::string value;
+  ByteWriter(value).write_varint(xid);
+  encode_entry(
+      {.type = EntryType::kPut, .key = make_system_key(SystemKey::kEndedXid), .value = value},
+      payload);
+}
+
+CounterPosition decode_position(std::string_view value) {
+  ByteReader reader(value);
+  return {reader.read_fixed<int64_t>(), reader.read_fixed<bool>()};
+}
+
 CounterPosition read_stored_position(const storage::Store& store,
                                      const catalog::Sequence& sequence) {
   std::string value;
@@ -57,8 +73,7 @@ CounterPosition read_stored_position(const storage::Store& store,
                         value)) {
     return {sequence.first_value, false};
   }
-  ByteReader reader(value);
-  return {reader.read_fixed<int64_t>(), reader.read_fixed<bool>()};
+  return decode_position(value);
 }
 
 Lsn Counters::log_position(const catalog::Sequence& sequence, CounterPosition position) {
@@ -71,17 +86,18 @@ Lsn Counters::log_position(const catalog::Sequence& sequence, CounterPosition po
                 .key = make_system_key(SystemKey::kCounter, sequence.counter_id),
                 .value = value},
                payload);
-  return *primary_state_.append_record(wal::RecordType::kSequence, payload);
+  return *log_.append_record(wal::RecordType::kSequence, payload);
 }
 
-Counters::Counter& Counters::load_counter(const catalog::Sequence& sequence,
-                                          std::unique_lock<std::mutex>& guard) {
+Counters::Counter& Counters::load_counter(const catalog::Sequence& sequence) {
   if (const auto found = counters_.find(sequence.counter_id); found != counters_.end()) {
     return found->second;
   }
-  guard.unlock();
-  const CounterPosition position = read_stored_position(store_, sequence);
-  guard.lock();
+  CounterPosition position;
+  {
+    const UnlockGuard unlock(mutex_);
+    position = read_stored_position(store_, sequence);
+  }
   return counters_.try_emplace(sequence.counter_id, Counter{position}).first->second;
 }
 
@@ -105,9 +121,8 @@ void Counters::reserve_range(const catalog::Sequence& sequence, Counter& counter
   counter.range_time = now;
 }
 
-int64_t Counters::allocate_value(const catalog::Sequence& sequence) {
-  std::unique_lock guard(mutex_);
-  Counter& counter = load_counter(sequence, guard);
+std::pair<int64_t, Lsn> Counters::take_value(const catalog::Sequence& sequence) {
+  Counter& counter = load_counter(sequence);
   const int64_t value = get_next_value(sequence, counter.position);
   if (counter.increment != sequence.increment) {
     counter = {counter.position, sequence.increment};
@@ -119,22 +134,63 @@ int64_t Counters::allocate_value(const catalog::Sequence& sequence) {
       counter.reserved_count > counter.range_size ? counter.previous_range_lsn : counter.range_lsn;
   --counter.reserved_count;
   counter.position = {value, true};
+  return {value, reservation_lsn};
+}
+
+int64_t Counters::allocate_value(const catalog::Sequence& sequence) {
+  UniqueLock guard(mutex_);
+  const auto [value, reservation_lsn] = take_value(sequence);
   guard.unlock();
-  primary_state_.wait_until_visible(reservation_lsn);
+  log_.wait_until_visible(reservation_lsn);
   return value;
 }
 
+Xid Counters::allocate_xid() {
+  UniqueLock guard(mutex_);
+  flush_xid_ends();
+  Xid xid = 0;
+  Lsn reservation_lsn = kInvalidLsn;
+  while (!is_normal_xid(xid)) {
+    std::tie(xid, reservation_lsn) = take_value(get_xid_sequence());
+  }
+  guard.unlock();
+  absl::Cleanup end_unused_xid = [&] { log_xid_end(xid); };
+  log_.wait_until_visible(reservation_lsn);
+  std::move(end_unused_xid).Cancel();
+  return xid;
+}
+
+Lsn Counters::flush_xid_ends() {
+  Lsn end_lsn = kInvalidLsn;
+  for (; !unlogged_xid_ends_.empty(); unlogged_xid_ends_.pop_back()) {
+    std::string payload;
+    encode_xid_end(unlogged_xid_ends_.back(), payload);
+    end_lsn = *log_.append_record(wal::RecordType::kSequence, payload);
+  }
+  return end_lsn;
+}
+
+Lsn Counters::log_xid_end(Xid xid) noexcept {
+  const LockGuard guard(mutex_);
+  unlogged_xid_ends_.push_back(xid);
+  try {
+    return flush_xid_ends();
+  } catch (const Error&) {
+    return kInvalidLsn;
+  }
+}
+
 CounterPosition Counters::get_position(const catalog::Sequence& sequence) {
-  std::unique_lock guard(mutex_);
-  return load_counter(sequence, guard).position;
+  const LockGuard guard(mutex_);
+  return load_counter(sequence).position;
 }
 
 void Counters::set_position(const catalog::Sequence& sequence, CounterPosition position) {
-  std::unique_lock guard(mutex_);
+  UniqueLock guard(mutex_);
   const Lsn lsn = log_position(sequence, position);
   counters_[sequence.counter_id] = {position};
   guard.unlock();
-  primary_state_.wait_until_visible(lsn);
+  log_.wait_until_visible(lsn);
 }
 
 }  // namespace walshift::transaction

@@ -13,6 +13,19 @@
 
 namespace walshift::transaction {
 
+namespace {
+
+std::unique_ptr<Applier> make_applier(const wal::Wal& wal, storage::Store& store,
+                                      catalog::History& history) {
+  // A release of format 1 may have replayed commits without updating the stored xid snapshot.
+  if (wal.get_cluster_version_at(store.get_applied_lsn()) == kFormatVersion1) {
+    discard_xid_snapshot(store);
+  }
+  return std::make_unique<Applier>(store, history);
+}
+
+}  // namespace
+
 std::unique_ptr<storage::Store> open_store(storage::StoreOptions options) {
   options.apply_patch = [](std::string_view row, std::string_view patch, std::string& output) {
     types::append_patched_row(output, row, patch);
@@ -24,17 +37,19 @@ Database::Database(wal::Wal& wal, storage::Store& store, SpillOptions spill_opti
     : wal_(wal),
       store_(store),
       spill_directory_(std::move(spill_options)),
+<<<<<<< HEAD
       spill_compactor_(std::make_unique<SpillCompactor>()),
       applier_(std::make_unique<Applier>(store, catalog_history_)),
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      applier_(std::make_unique<Applier>(store, catalog_history_)),
+=======
+      applier_(make_applier(wal, store, catalog_history_)),
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       primary_state_(std::make_shared<PrimaryState>(0, wal, store, spill_directory_)) {
   replace_snapshot(applier_->get_stored_lsn());
 }
 
 Database::~Database() = default;
-
-std::unique_ptr<Transaction> Database::begin(const TransactionOptions& options) {
-  return std::make_unique<Transaction>(*this, options);
-}
 
 void Database::apply_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kTermStart &&
@@ -70,6 +85,20 @@ TimePoint Database::drain_overlays() {
   return get_monotonic_time();
 }
 
+TimePoint Database::reclaim_values() {
+  constexpr Duration kReleasePollInterval = 200ms;
+  if (!get_value_reclaimer().has_pending_work()) {
+    return kNoDeadline;
+  }
+  if (!applier_->reclaim_value_slice()) {
+    return make_deadline(kReleasePollInterval);
+  }
+  replace_snapshot(applier_->get_stored_lsn());  // The previous one would keep the erased values.
+  return get_monotonic_time();
+}
+
+ValueReclaimer& Database::get_value_reclaimer() { return applier_->get_value_reclaimer(); }
+
 std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string& value) const {
   if (has_overlays_) [[unlikely]] {
     const SnapshotPtr snapshot = get_snapshot();
@@ -85,22 +114,53 @@ std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string
 
 void Database::publish(Lsn lsn) {
   if (applier_->write_batch(lsn)) {
+<<<<<<< HEAD
     replace_snapshot(lsn);
     primary_state_->get_key_update_log().discard_updates(lsn);
     primary_state_->get_exclusive_update_log().discard_updates(lsn);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    primary_state_->get_key_update_log().discard_updates(replace_snapshot(lsn));
+=======
+    get_state_as_applier().get_key_update_log().discard_updates(replace_snapshot(lsn));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
-  if (const Term term = wal_.get_term_at(lsn); term > primary_state_->get_term()) {
+  if (const Term term = wal_.get_term_at(lsn); term > get_state_as_applier().get_term()) {
     change_term(term);
   }
   applied_watermark_.advance_to(lsn);
-  primary_state_->publish_lsn(lsn);
+  get_state_as_applier().publish_lsn(lsn);
 }
 
+<<<<<<< HEAD
 void Database::replace_snapshot(Lsn lsn) {
   SnapshotPtr snapshot = std::make_shared<const Snapshot>(
       Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(), applier_->get_overlays()});
   const std::lock_guard guard(mutex_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+Lsn Database::replace_snapshot(Lsn lsn) {
+  SnapshotPtr snapshot(new Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(),
+                                    applier_->get_overlays()},
+                       [this](const Snapshot* unused_snapshot) {
+                         const std::unique_ptr<const Snapshot> owner(unused_snapshot);
+                         const std::lock_guard guard(mutex_);
+                         snapshot_lsns_.erase(snapshot_lsns_.find(owner->lsn));
+                       });
+  const std::lock_guard guard(mutex_);
+  snapshot_lsns_.insert(lsn);
+=======
+Lsn Database::replace_snapshot(Lsn lsn) {
+  SnapshotPtr snapshot(new Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(),
+                                    applier_->get_overlays()},
+                       [this](const Snapshot* unused_snapshot) {
+                         const std::unique_ptr<const Snapshot> owner(unused_snapshot);
+                         const LockGuard guard(mutex_);
+                         snapshot_lsns_.erase(snapshot_lsns_.find(owner->lsn));
+                       });
+  const LockGuard guard(mutex_);
+  snapshot_lsns_.insert(lsn);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   snapshot_.swap(snapshot);  // The previous one is released after the mutex.
+  snapshot_address_ = snapshot_.get();
   catalog_version_ = snapshot_->catalog->get_version();
   publications_id_ = snapshot_->catalog->get_publications_id();
   has_overlays_ = !snapshot_->overlays.empty();
@@ -111,17 +171,17 @@ void Database::replace_snapshot(Lsn lsn) {
 
 void Database::change_term(Term term) {
   const wal::TermHistory history = wal_.get_term_history();
-  const auto next_term = std::ranges::upper_bound(history.get_entries(), primary_state_->get_term(),
-                                                  {}, &wal::TermHistory::Entry::term);
+  const auto next_term = std::ranges::upper_bound(
+      history.get_entries(), get_state_as_applier().get_term(), {}, &wal::TermHistory::Entry::term);
   WALSHIFT_CHECK(next_term != history.get_entries().end());
-  primary_state_->end_term(next_term->start_lsn);
+  get_state_as_applier().end_term(next_term->start_lsn);
   auto state = std::make_shared<PrimaryState>(term, wal_, store_, spill_directory_);
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   primary_state_.swap(state);
 }
 
 std::shared_ptr<PrimaryState> Database::find_primary_state(Term term) const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return primary_state_->get_term() == term ? primary_state_ : nullptr;
 }
 
@@ -132,7 +192,7 @@ void Database::announce_slot_creation(Term term) {
 }
 
 SnapshotPtr Database::get_snapshot() const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return snapshot_;
 }
 
@@ -171,6 +231,17 @@ uint64_t Database::estimate_storage_size(catalog::StorageId storage_id) const {
   return store_.estimate_size(storage::make_prefix_range(make_storage_prefix(storage_id)));
 }
 
+const StatisticsRegistry& Database::get_statistics() const { return applier_->get_statistics(); }
+
+void Database::publish_statistics(Term term, const catalog::TableStatistics& statistics) {
+  const std::shared_ptr<PrimaryState> state = find_primary_state(term);
+  if (state == nullptr) {
+    throw_term_ended(term);
+  }
+  state->wait_until_visible(
+      *state->append_record(wal::RecordType::kStatistics, catalog::encode_statistics(statistics)));
+}
+
 void Database::discard_catalog_history(Lsn lsn) {
   catalog_history_.prepare_discard(lsn);  // Commits would wait for the applier to do that.
   applier_->request_history_discard(lsn, wal_.get_cluster_version_at(lsn));
@@ -181,14 +252,14 @@ std::shared_ptr<const ExportedSnapshot> Database::export_snapshot(SnapshotPtr sn
   const uint64_t number = generate_random_number();
   auto exported = std::make_shared<const ExportedSnapshot>(ExportedSnapshot{
       fmt::format("{:08X}-{:08X}-1", number >> 32, number & UINT32_MAX), std::move(snapshot)});
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   std::erase_if(exported_snapshots_, [](const auto& entry) { return entry.second.expired(); });
   exported_snapshots_[exported->name] = exported;
   return exported;
 }
 
 SnapshotPtr Database::find_exported_snapshot(const std::string& name) const {
-  std::unique_lock guard(mutex_);
+  UniqueLock guard(mutex_);
   const auto found = exported_snapshots_.find(name);
   const auto exported = found == exported_snapshots_.end() ? nullptr : found->second.lock();
   guard.unlock();

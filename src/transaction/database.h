@@ -3,20 +3,30 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <string>
 
 #include "catalog/history.h"
 #include "runtime/wait.h"
+#include "transaction/snapshot.h"
 #include "transaction/spill_directory.h"
-#include "transaction/transaction.h"
 #include "wal/wal.h"
+
+namespace walshift::catalog {
+struct TableStatistics;
+}
 
 namespace walshift::transaction {
 
 class Applier;
+<<<<<<< HEAD
 class SpillCompactor;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+class PrimaryState;
+class StatisticsRegistry;
+class ValueReclaimer;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 // Opens a store that can apply the row patches of commit records.
 std::unique_ptr<storage::Store> open_store(storage::StoreOptions options);
@@ -27,7 +37,7 @@ struct ExportedSnapshot {
   SnapshotPtr snapshot;
 };
 
-// The tables of one node: starts transactions, and applies committed WAL to the store.
+// The tables of one node: applies committed WAL to the store, and publishes snapshots of it.
 // Thread-safe. `wal` and `store` must outlive it, and it must outlive its transactions.
 class Database {
  public:
@@ -47,6 +57,7 @@ class Database {
   // which a standby may already show. Call before the first transaction.
   void set_commit_watermark(const runtime::Watermark& watermark) { commit_watermark_ = &watermark; }
 
+<<<<<<< HEAD
   // `wait_for_lease` returns whether the node is still the primary of its argument. Call before the
   // first transaction.
   void set_lease_waiter(std::function<bool(Term)> wait_for_lease) {
@@ -54,6 +65,16 @@ class Database {
   }
 
   std::unique_ptr<Transaction> begin(const TransactionOptions& options);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::unique_ptr<Transaction> begin(const TransactionOptions& options);
+=======
+  Lsn get_commit_lsn() const { return commit_watermark_->get_lsn(); }
+  wal::Wal& get_wal() const { return wal_; }
+  const storage::Store& get_store() const { return store_; }
+
+  // Returns null unless `term` is that of the last published record.
+  std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // For the applier thread. apply_record takes the committed records in log order, and skips those
   // that the store already has or that are not for it. publish makes them visible; `lsn` is the
@@ -64,6 +85,9 @@ class Database {
   // For the applier thread, when all records are published. Does about a millisecond of the work
   // that chunked commits leave behind, and returns when the next call is due, or kNoDeadline.
   TimePoint drain_overlays();
+  // The same for the erasure of external values.
+  TimePoint reclaim_values();
+  ValueReclaimer& get_value_reclaimer();
 
   // Returns the newest format that a transaction may write.
   FormatVersion get_cluster_version() const { return wal_.get_cluster_version(); }
@@ -86,14 +110,31 @@ class Database {
   // The last `lsn` given to publish. During redo, get_snapshot can be ahead of it.
   const runtime::Watermark& get_applied_watermark() const { return applied_watermark_; }
   SnapshotPtr get_snapshot() const;
+  // Unlike get_snapshot, it writes no shared memory.
+  bool is_newest_snapshot(const SnapshotPtr& snapshot) const {
+    return snapshot.get() == snapshot_address_;
+  }
   catalog::CatalogPtr get_catalog() const { return get_snapshot()->catalog; }
+
+  // These describe the newest snapshot without taking it.
+  uint64_t get_catalog_version() const { return catalog_version_; }
+  uint64_t get_publications_id() const { return publications_id_; }
+  Lsn get_chunked_commit_lsn() const { return chunked_commit_lsn_; }
 
   // Returns the approximate bytes that a table or index has on disk and in memtables.
   uint64_t estimate_storage_size(catalog::StorageId storage_id) const;
 
+<<<<<<< HEAD
   // Returns the tables that had a row filter with ASCII rules when this process changed the
   // publications. Their open writers can still have that filter.
   std::set<Oid> list_formerly_filtered_tables() const;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  const StatisticsRegistry& get_statistics() const;
+  // Logs `statistics` as the primary of `term`, outside any transaction, and returns when they are
+  // applied. Requires cluster version 2. Throws 40001 if the term has ended.
+  void publish_statistics(Term term, const catalog::TableStatistics& statistics);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   const catalog::History& get_catalog_history() const { return catalog_history_; }
 
@@ -109,6 +150,7 @@ class Database {
   std::optional<Lsn> read_newest_value(std::string_view key, std::string& value) const;
 
  private:
+<<<<<<< HEAD
   friend class KeyGap;
   friend class Transaction;
 
@@ -117,7 +159,21 @@ class Database {
   void add_formerly_filtered_tables(const catalog::Catalog& catalog);
 
   void replace_snapshot(Lsn lsn);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  friend class KeyGap;
+  friend class Transaction;
+
+  // Returns null unless `term` is that of the last published record.
+  std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
+
+  // Returns the LSN of the oldest snapshot in use.
+  Lsn replace_snapshot(Lsn lsn);
+=======
+  // Returns the LSN of the oldest snapshot in use.
+  Lsn replace_snapshot(Lsn lsn);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void change_term(Term term);
+  PrimaryState& get_state_as_applier() const { return *read_as_only_writer(primary_state_); }
 
   wal::Wal& wal_;
   storage::Store& store_;
@@ -132,7 +188,9 @@ class Database {
   std::atomic<uint64_t> publications_id_ = 0;          // Of snapshot_.
   std::atomic<Lsn> chunked_commit_lsn_ = kInvalidLsn;  // Of the latest overlay so far.
   std::atomic<bool> has_overlays_ = false;             // Of snapshot_.
+  std::atomic<const Snapshot*> snapshot_address_{};
 
+<<<<<<< HEAD
   // Guards the members below. Only the applier writes primary_state_, and so reads it without the
   // mutex.
   mutable AdaptiveMutex mutex_;
@@ -140,6 +198,23 @@ class Database {
   SnapshotPtr snapshot_;
   std::shared_ptr<PrimaryState> primary_state_;
   std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  // Guards the members below. The deleter of a snapshot takes it too, so no snapshot may be
+  // released under it. Only the applier writes primary_state_, and so reads it without the mutex.
+  mutable AdaptiveMutex mutex_;
+  std::multiset<Lsn> snapshot_lsns_;  // Of the snapshots in use.
+  SnapshotPtr snapshot_;
+  std::shared_ptr<PrimaryState> primary_state_;
+  std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_;
+=======
+  // The deleter of a snapshot takes it too, so no snapshot may be released under it.
+  alignas(kCacheLineSize) mutable AdaptiveMutex mutex_;
+  std::multiset<Lsn> snapshot_lsns_ GUARDED_BY(mutex_);  // Of the snapshots in use.
+  SnapshotPtr snapshot_ GUARDED_BY(mutex_);
+  std::shared_ptr<PrimaryState> primary_state_ GUARDED_BY(mutex_);
+  std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_
+      GUARDED_BY(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::transaction

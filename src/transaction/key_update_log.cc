@@ -4,6 +4,7 @@
 
 #include "common/bytes.h"
 #include "common/log.h"
+#include "common/mutex.h"
 #include "storage/temporary_store.h"
 #include "transaction/spill.h"
 
@@ -81,15 +82,16 @@ class KeyUpdateLog::Run {
 };
 
 void KeyUpdateLog::add_update(const KeyUpdate& update, Lsn commit_lsn) {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   insertion_order_.push_back(
       updates_.emplace(RowLocation{std::string(update.old_key), commit_lsn}, update.new_key).first);
   memory_size_ += get_update_size(*insertion_order_.back());
   if (memory_size_ > get_memory_limit()) [[unlikely]] {
     move_finished_.wait_until(
-        lock, [this] { return !is_moving_; }, kNoDeadline, runtime::Interrupts::kNone);
+        lock, [this]() REQUIRES(mutex_) { return !is_moving_; }, kNoDeadline,
+        runtime::Interrupts::kNone);
     if (memory_size_ > get_memory_limit() && get_monotonic_time() >= retry_time_) {
-      move_oldest_updates_to_disk(lock);
+      move_oldest_updates_to_disk();
     }
   }
 }
@@ -102,7 +104,7 @@ std::shared_ptr<KeyUpdateLog::Run> KeyUpdateLog::find_open_run() const {
 }
 
 // The updates stay in memory until the run has them, so a reader misses none.
-void KeyUpdateLog::move_oldest_updates_to_disk(std::unique_lock<std::mutex>& lock) {
+void KeyUpdateLog::move_oldest_updates_to_disk() {
   std::vector<UpdateMap::iterator> updates;
   for (size_t size = 0; size < kMoveSize;) {
     size += get_update_size(*updates.emplace_back(insertion_order_[updates.size()]));
@@ -110,20 +112,21 @@ void KeyUpdateLog::move_oldest_updates_to_disk(std::unique_lock<std::mutex>& loc
   std::shared_ptr<Run> run = find_open_run();
   const bool is_new_run = run == nullptr;
   is_moving_ = true;
-  lock.unlock();
-  try {
-    runtime::run_blocking([&] {
-      directory_.check_disk_space(kMoveSize);
-      if (is_new_run) {
-        run = std::make_shared<Run>(directory_);
-      }
-      run->add_updates(updates);
-    });
-  } catch (const Error& error) {
-    log_warning("keeping the log of key updates in memory: {}", error.what());
-    updates.clear();
+  {
+    const UnlockGuard unlock(mutex_);
+    try {
+      runtime::run_blocking([&] {
+        directory_.check_disk_space(kMoveSize);
+        if (is_new_run) {
+          run = std::make_shared<Run>(directory_);
+        }
+        run->add_updates(updates);
+      });
+    } catch (const Error& error) {
+      log_warning("keeping the log of key updates in memory: {}", error.what());
+      updates.clear();
+    }
   }
-  lock.lock();
   if (updates.empty()) {
     retry_time_ = make_deadline(kMoveRetryInterval);
     if (run != nullptr) {
@@ -147,15 +150,21 @@ void KeyUpdateLog::erase_oldest_update() {
 }
 
 size_t KeyUpdateLog::get_memory_size() const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return memory_size_;
 }
 
 void KeyUpdateLog::add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn) {
+<<<<<<< HEAD
   if (!spill->may_have_key_updates(kind_)) {
     return;
   }
   const std::lock_guard guard(mutex_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard guard(mutex_);
+=======
+  const LockGuard guard(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   spills_.emplace(commit_lsn, std::move(spill));
   discard_unneeded_updates();  // The commit can be visible already.
 }
@@ -216,7 +225,7 @@ void KeyUpdateLog::copy_spilled_updates(const Spill& spill, Lsn commit_lsn, Run&
 }
 
 std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& location) const {
-  std::unique_lock guard(mutex_);
+  UniqueLock guard(mutex_);
   std::optional<RowLocation> next_location;
   if (const auto found = updates_.upper_bound(location);
       found != updates_.end() && found->first.key == location.key) {
@@ -246,6 +255,7 @@ std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& l
   return next_location;
 }
 
+<<<<<<< HEAD
 Lsn KeyUpdateLog::add_reader() {
   const std::lock_guard guard(mutex_);
   ++reader_counts_[snapshot_lsn_];
@@ -269,6 +279,13 @@ void KeyUpdateLog::discard_updates(Lsn snapshot_lsn) {
 void KeyUpdateLog::discard_unneeded_updates() {
   const Lsn oldest_snapshot_lsn =
       reader_counts_.empty() ? snapshot_lsn_ : reader_counts_.begin()->first;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+void KeyUpdateLog::discard_updates(Lsn oldest_snapshot_lsn) {
+  const std::lock_guard guard(mutex_);
+=======
+void KeyUpdateLog::discard_updates(Lsn oldest_snapshot_lsn) {
+  const LockGuard guard(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   spills_.erase(spills_.begin(), spills_.upper_bound(oldest_snapshot_lsn));
   if (is_moving_) {
     return;

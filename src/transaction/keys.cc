@@ -3,8 +3,14 @@
 #include <algorithm>
 
 #include "common/bytes.h"
+<<<<<<< HEAD
 #include "common/error.h"
 #include "types/key_codec.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+#include "types/key_codec.h"
+=======
+#include "types/key_decoder.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::transaction {
 namespace {
@@ -15,12 +21,27 @@ std::string_view remove_storage_prefix(std::string_view key) {
   return reader.get_remaining();
 }
 
+struct KeyColumn {
+  Oid type;
+  types::KeyOrder order;
+};
+
+// The primary key's columns follow those of `index`.
+KeyColumn get_key_column(const catalog::Table& table, const catalog::Index& index,
+                         size_t position) {
+  const bool is_suffix = position >= index.columns.size();
+  const catalog::Index& owner = is_suffix ? *table.primary_key : index;
+  position -= is_suffix ? index.columns.size() : 0;
+  return {table.get_key_type(owner, position).oid, owner.get_order(position)};
+}
+
 std::string make_index_prefix(const catalog::Table& table, const catalog::Index& index,
                               std::span<const types::Value> key_values) {
   std::string key =
       make_storage_prefix(is_primary_key(index) ? table.storage_id : index.storage_id);
   for (size_t i = 0; i < key_values.size(); ++i) {
-    types::append_key(key, key_values[i], table.get_key_type(index, i).oid, index.get_order(i));
+    const KeyColumn column = get_key_column(table, index, i);
+    types::append_key(key, key_values[i], column.type, column.order);
   }
   return key;
 }
@@ -135,20 +156,48 @@ std::string get_indexed_row_key(const catalog::Table& table, const catalog::Inde
   return make_storage_prefix(table.storage_id).append(suffix);
 }
 
+void decode_key_columns(const catalog::Table& table, const catalog::Index& index,
+                        std::string_view entry_key, types::ColumnMask unused_columns,
+                        TableRow& row) {
+  const auto is_unused = [&](size_t number) {
+    return number == 0 ||
+           (number <= types::kColumnMaskSize && (unused_columns >> (number - 1) & 1));
+  };
+  const auto decode_key = [&](const catalog::Index& owner, std::string_view key) {
+    for (size_t position = 0; position < owner.columns.size(); ++position) {
+      const types::KeyOrder order = owner.get_order(position);
+      const size_t number = owner.columns[position];
+      if (is_unused(number)) {
+        key.remove_prefix(types::get_key_value_size(key, order));
+      } else {
+        row.values[number - 1] = types::decode_key_value(key, order);
+      }
+    }
+  };
+  row.values.resize(table.columns.size());
+  decode_key(index, remove_storage_prefix(entry_key));
+  if (table.primary_key && !std::ranges::all_of(table.primary_key->columns, is_unused)) {
+    decode_key(*table.primary_key, remove_storage_prefix(row.key));
+  }
+}
+
 storage::KeyRange make_key_range(const catalog::Table& table, const ScanRange& range) {
+  if (range.keys) {
+    return *range.keys;
+  }
   if (range.index == nullptr && !table.primary_key) {
     return storage::make_prefix_range(make_storage_prefix(table.storage_id));
   }
   const catalog::Index& index = range.index != nullptr ? *range.index : *table.primary_key;
   const std::string prefix = make_index_prefix(table, index, range.equal_values);
-  if (!range.lower_bound && !range.upper_bound) {
+  if (!range.lower_bound && !range.upper_bound && !range.excludes_nulls) {
     return storage::make_prefix_range(prefix);
   }
-  const size_t position = range.equal_values.size();
-  const types::KeyOrder order = index.get_order(position);
+  const KeyColumn column = get_key_column(table, index, range.equal_values.size());
+  const types::KeyOrder order = column.order;
   const auto make_bound = [&](const types::Value& value, bool is_after_value) {
     std::string key = prefix;
-    types::append_key(key, value, table.get_key_type(index, position).oid, order);
+    types::append_key(key, value, column.type, order);
     return is_after_value ? storage::get_prefix_end(key) : key;
   };
   std::optional<ScanBound> first = order.is_descending ? range.upper_bound : range.lower_bound;

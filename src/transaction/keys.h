@@ -17,12 +17,22 @@ enum class SystemKey : char {
   kCatalogHistory = 'h',   // catalog::History::encode
   kCatalogChanges = 'c',   // By commit LSN: the changes that followed kCatalogHistory.
   kCounter = 's',          // By counter id: the end of the reserved range.
+  kStatistics = 't',       // By storage id: catalog::encode_statistics.
   kOpenTransaction = 'b',  // By begin LSN: what the chunks of a transaction have changed.
   kStagedMutation = 'p',   // By begin LSN, followed by a key: see overlay.h.
   kOverlay = 'o',          // By commit LSN: an Overlay.
-  kSpillLock = 'w',        // See spilled_locks.h. Only in the lock table.
-  kObjectLock = 'l',       // By object id. Only in the lock table.
-  kAdvisoryLock = 'a',     // By AdvisoryKey. Only in the lock table.
+  kXidSnapshot = 'x',      // See apply/xid_tracker.h.
+  kEndedXid = 'e',         // See apply/xid_tracker.h.
+  kValue = 'v',            // By storage id, followed by a term and a number: an external value.
+  kValueUsage = 'u',       // This and the next four belong to ValueReclaimer.
+  kValueQueue = 'q',
+  kValueQueueState = 'r',
+  kChunkValues = 'm',
+  kOpenValues = 'n',
+  kSampledCommitTime = 'k',  // See record/commit_time.h.
+  kSpillLock = 'w',          // See spilled_locks.h. Only in the lock table.
+  kObjectLock = 'l',         // By object id. Only in the lock table.
+  kAdvisoryLock = 'a',       // By AdvisoryKey. Only in the lock table.
 };
 
 std::string make_system_key(SystemKey kind, uint64_t number = 0);
@@ -69,6 +79,12 @@ std::optional<std::string> make_unique_key(const catalog::Table& table, const ca
 
 std::string get_indexed_row_key(const catalog::Table& table, const catalog::Index& index,
                                 std::string_view entry_key, std::string_view entry_value);
+
+// Sets the columns of `row` that are in its key or in its entry of the secondary `index`, except
+// `unused_columns`. Requires types::can_decode_key for the columns that are used.
+void decode_key_columns(const catalog::Table& table, const catalog::Index& index,
+                        std::string_view entry_key, types::ColumnMask unused_columns,
+                        TableRow& row);
 
 storage::KeyRange make_key_range(const catalog::Table& table, const ScanRange& range);
 

@@ -16,8 +16,16 @@ enum class LockMode : uint8_t {
   kAccessExclusive,
 };
 
-// PostgreSQL's row lock modes. Each conflicts like the table lock mode with the same value.
-enum class RowLockMode : uint8_t { kKeyShare = 1, kShare = 2, kNoKeyUpdate = 7, kUpdate = 8 };
+// PostgreSQL's four row lock modes, and two for reservable columns. Each conflicts like the table
+// lock mode with the same value.
+enum class RowLockMode : uint8_t {
+  kKeyShare = 1,
+  kReserve = 3,  // From a reservation until its commit.
+  kApply = 4,    // Added to kReserve inside the commit, to order the commits of the row.
+  kShare = 5,
+  kNoKeyUpdate = 7,
+  kUpdate = 8,
+};
 
 // What to do when a lock is taken: wait, throw 55P03 (NOWAIT) or skip the row (SKIP LOCKED).
 // kWaitIntermittently, for table locks, keeps leaving the queue so that later requests can pass.

@@ -1,37 +1,26 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 
-#include "runtime/wait.h"
+#include "common/mutex.h"
 #include "transaction/counters.h"
 #include "transaction/key_update_log.h"
 #include "transaction/missing_key_filter.h"
 #include "transaction/publication_events.h"
-#include "transaction/workspace.h"
-#include "wal/wal.h"
+#include "transaction/term_log.h"
+#include "transaction/write_state.h"
 
 namespace walshift::transaction {
 
-// How long bulk work pauses while the store is backlogged.
-inline constexpr Duration kBacklogRetryInterval = 10ms;
-
 // What the transactions of one term share. Each term starts with a new one, so no lock, pending
 // version or reserved range can refer to WAL that a later primary replaced. Thread-safe.
-class PrimaryState {
+class PrimaryState : public TermLog {
  public:
   PrimaryState(Term term, wal::Wal& wal, const storage::Store& store,
                SpillDirectory& spill_directory)
-      : term_(term),
-        wal_(wal),
-        store_(store),
-        spill_directory_(spill_directory),
-        counters_(*this, store) {}
+      : TermLog(term, wal, store), spill_directory_(spill_directory), counters_(*this, store) {}
 
-  Term get_term() const { return term_; }
-  wal::Wal& get_wal() { return wal_; }
   SpillDirectory& get_spill_directory() { return spill_directory_; }
   SpilledLocks& get_spilled_locks() { return spilled_locks_; }
   LockTable& get_lock_table() { return lock_table_; }
@@ -41,19 +30,8 @@ class PrimaryState {
   MissingKeyFilter& get_missing_key_filter() { return missing_key_filter_; }
   PublicationEvents& get_publication_events() { return publication_events_; }
 
-  // Returns the end LSN, or nullopt if the barrier or `condition` rejects it. Throws 40001 if the
-  // term has ended.
-  std::optional<Lsn> append_record(wal::RecordType type, std::string_view payload,
-                                   wal::AppendCondition condition = {});
-
-  // Waits until the appended record is committed and published. Throws 40001 if it never will be.
-  void wait_until_visible(Lsn end_lsn,
-                          runtime::Interrupts interrupts = runtime::Interrupts::kAll) const;
-
-  // Bulk writers call this, so that the store never has to delay other commits.
-  void wait_while_backlogged() const;
-
   // Keeps the locks and pending versions of a commit whose session stopped waiting for it.
+<<<<<<< HEAD
   void retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace, const LockOwner* owner);
 
   // Keeps `locks` for as long as the retained workspace of `owner`, if there is one.
@@ -74,12 +52,18 @@ class PrimaryState {
 
   // For the applier, before it applies the later term that starts at `start_lsn`.
   void mark_superseded(Lsn start_lsn);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  void retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace);
+=======
+  void retain_write_state(Lsn end_lsn, std::unique_ptr<WriteState> write_state);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // For the applier. `end_lsn` is the end of the term's last committed record.
   void publish_lsn(Lsn lsn);
   void end_term(Lsn end_lsn);
 
  private:
+<<<<<<< HEAD
   struct RetainedWorkspace {
     const LockOwner* owner;
     std::shared_ptr<void> session_locks;
@@ -89,6 +73,12 @@ class PrimaryState {
   const Term term_;
   wal::Wal& wal_;
   const storage::Store& store_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const Term term_;
+  wal::Wal& wal_;
+  const storage::Store& store_;
+=======
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   SpillDirectory& spill_directory_;
   LockTable lock_table_;
   SpilledLocks spilled_locks_{lock_table_};
@@ -97,16 +87,27 @@ class PrimaryState {
   KeyUpdateLog exclusive_update_log_{spill_directory_, KeyUpdateKind::kExclusiveUpdate};
   MissingKeyFilter missing_key_filter_;
   PublicationEvents publication_events_;
+<<<<<<< HEAD
   runtime::Watermark resolved_watermark_;    // Records up to it are published or lost.
   std::atomic<Lsn> term_end_lsn_ = kMaxLsn;  // The start of the next term.
   std::atomic<size_t> catalog_append_count_ = 0;
   std::atomic<Lsn> catalog_end_lsn_ = kInvalidLsn;  // Written under mutex_.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
+  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
+=======
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
+<<<<<<< HEAD
   std::mutex mutex_;  // Guards retained_workspaces_. Taken before the lock table's mutexes.
   std::map<Lsn, RetainedWorkspace> retained_workspaces_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::mutex mutex_;  // Guards retained_workspaces_. Taken before the lock table's mutexes.
+  std::map<Lsn, std::unique_ptr<Workspace>> retained_workspaces_;
+=======
+  Mutex mutex_;  // Taken before the lock table's mutexes.
+  std::map<Lsn, std::unique_ptr<WriteState>> retained_write_states_ GUARDED_BY(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
-
-// Throws 40001.
-[[noreturn]] void throw_term_ended(Term term);
 
 }  // namespace walshift::transaction

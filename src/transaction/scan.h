@@ -27,15 +27,19 @@ struct ScanBound {
 // Selects the rows whose first columns in `index` equal `equal_values`, and whose next column is
 // within the bounds, which do not depend on its order. Values have exactly the columns' types. A
 // null in `equal_values` matches nulls; a bound is not null and excludes them. The default selects
-// the whole table.
+// the whole table. In an index that is not unique, the primary key's columns follow its own.
 struct ScanRange {
   const catalog::Index* index = nullptr;  // Null is the same as the primary key.
   std::vector<types::Value> equal_values;
   std::optional<ScanBound> lower_bound;
   std::optional<ScanBound> upper_bound;
   storage::Direction direction = storage::Direction::kForward;
-  types::ColumnMask unused_columns = 0;  // Their values in the returned rows are unspecified.
-  std::string first_key;                 // Also excludes the store keys below this one.
+  types::ColumnMask unused_columns = 0;   // Their values in the returned rows are unspecified.
+  std::string first_key;                  // Also excludes the store keys below this one.
+  bool excludes_nulls = false;            // From the column after `equal_values`.
+  std::optional<storage::KeyRange> keys;  // Replaces the values and the bounds.
+  // The index and the primary key have all used columns, which decode_key_columns can read.
+  bool is_index_only = false;
 };
 
 // Returns rows in index order, as of the statement that opened it. The table must outlive it.

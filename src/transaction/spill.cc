@@ -121,7 +121,7 @@ Spill::KeyState Spill::read_key_state(std::string_view key) const {
   }
   KeyState state = KeyState::decode(value);
   const std::string locks = std::exchange(state.locks, {});
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   for (ByteReader reader(locks); !reader.is_at_end();) {
     if (const SpilledLock lock = KeyState::read_lock(reader);
         !contains_index(cancelled_locks_, lock.index)) {
@@ -132,10 +132,8 @@ Spill::KeyState Spill::read_key_state(std::string_view key) const {
 }
 
 uint64_t Spill::add_batch(std::span<const Write* const> writes, std::vector<SpilledLock> locks) {
-  for (const auto& [storage_id, appended_locks] : appended_locks_) {
-    for (const AppendedLock& lock : appended_locks) {
-      locks.push_back({lock.key, LockMode::kExclusive, lock.index});
-    }
+  for (const AppendedLock& lock : read_as_only_writer(appended_locks_)) {
+    locks.push_back({lock.key, LockMode::kExclusive, lock.index});
   }
   const uint64_t start_offset = file_.get_size();
   absl::Cleanup undo_appends = [&] { file_.truncate(start_offset); };
@@ -184,37 +182,43 @@ uint64_t Spill::add_batch(std::span<const Write* const> writes, std::vector<Spil
   }
   index_.put_items(items);
   std::move(undo_appends).Cancel();
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
+  ascending_keys_.clear();
+  unordered_keys_ = absl::flat_hash_set<std::string_view>(unordered_keys_.capacity());
   appended_locks_.clear();
   return added_size;
 }
 
 bool Spill::try_append_lock(std::string_view key, size_t index) {
-  const std::lock_guard guard(mutex_);
-  std::vector<AppendedLock>& locks = appended_locks_[get_storage_id(key)];
-  if (!locks.empty() && key <= locks.back().key) {
+  const LockGuard guard(mutex_);
+  key = appended_locks_.emplace_back(std::string(key), index).key;
+  if (ascending_keys_.empty() || key > ascending_keys_.back()) {
+    ascending_keys_.push_back(key);
+  } else if (!unordered_keys_.insert(key).second) {
+    appended_locks_.pop_back();
     return false;
   }
-  locks.push_back({std::string(key), index});
   return true;
 }
 
 bool Spill::remove_appended_locks(size_t begin_index) {
-  const std::lock_guard guard(mutex_);
-  bool has_removed = false;
-  for (auto& [storage_id, locks] : appended_locks_) {
-    for (; !locks.empty() && locks.back().index >= begin_index; locks.pop_back()) {
-      has_removed = true;
+  const LockGuard guard(mutex_);
+  const size_t initial_count = appended_locks_.size();
+  for (; !appended_locks_.empty() && appended_locks_.back().index >= begin_index;
+       appended_locks_.pop_back()) {
+    const std::string_view key = appended_locks_.back().key;
+    if (ascending_keys_.back().data() == key.data()) {
+      ascending_keys_.pop_back();
+    } else {
+      unordered_keys_.erase(key);
     }
   }
-  return has_removed;
+  return appended_locks_.size() < initial_count;
 }
 
 bool Spill::has_appended_lock(std::string_view key) const {
-  const std::lock_guard guard(mutex_);
-  const auto found = appended_locks_.find(get_storage_id(key));
-  return found != appended_locks_.end() &&
-         std::ranges::binary_search(found->second, key, {}, &AppendedLock::key);
+  const LockGuard guard(mutex_);
+  return unordered_keys_.contains(key) || std::ranges::binary_search(ascending_keys_, key);
 }
 
 void Spill::cancel_writes(size_t begin_index, size_t end_index) {
@@ -222,7 +226,7 @@ void Spill::cancel_writes(size_t begin_index, size_t end_index) {
 }
 
 void Spill::cancel_locks(size_t begin_index, size_t end_index) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   add_last_range(cancelled_locks_, begin_index, end_index);
 }
 

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
 #include <map>
-#include <mutex>
 #include <span>
 #include <vector>
 
+#include "common/mutex.h"
 #include "transaction/lock_mode.h"
 #include "transaction/spill_file.h"
 #include "transaction/spill_index.h"
@@ -42,7 +45,7 @@ class Spill {
   void cancel_locks(size_t begin_index, size_t end_index);
 
   // Locks `key` in kExclusive mode without a lock table entry. The next batch takes the lock to
-  // disk. Returns false unless `key` is above the other appended keys of its storage id.
+  // disk. May return false if `key` already has such a lock.
   bool try_append_lock(std::string_view key, size_t index);
 
   // Removes the appended locks from `begin_index` on. Returns false if there are none.
@@ -75,9 +78,12 @@ class Spill {
   bool has_update_locks_ = false;
   IndexRanges cancelled_writes_;
 
-  mutable std::mutex mutex_;
-  IndexRanges cancelled_locks_;
-  std::map<catalog::StorageId, std::vector<AppendedLock>> appended_locks_;
+  mutable Mutex mutex_;
+  IndexRanges cancelled_locks_ GUARDED_BY(mutex_);
+  std::deque<AppendedLock> appended_locks_ GUARDED_BY(mutex_);  // By index.
+  // Their keys. Each that exceeded the last ascending one saves the hashing.
+  std::vector<std::string_view> ascending_keys_ GUARDED_BY(mutex_);
+  absl::flat_hash_set<std::string_view> unordered_keys_ GUARDED_BY(mutex_);
 };
 
 // Reads the writes that are not cancelled. A result is valid until the next call.

@@ -78,6 +78,7 @@ void SpillDirectory::discard_file(File file) {
   });
 }
 
+<<<<<<< HEAD
 std::shared_ptr<storage::TemporaryStore> SpillDirectory::acquire_index() {
   const std::lock_guard guard(index_mutex_);
   if (index_ != nullptr) {
@@ -88,6 +89,13 @@ std::shared_ptr<storage::TemporaryStore> SpillDirectory::acquire_index() {
       index_.reset();
     }
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+storage::TemporaryStore& SpillDirectory::acquire_index() {
+  const std::lock_guard guard(index_mutex_);
+=======
+storage::TemporaryStore& SpillDirectory::acquire_index() {
+  const LockGuard guard(index_mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (index_ == nullptr) {
     index_ = std::make_shared<storage::TemporaryStore>(options_.directory /
                                                        std::to_string(allocate_id()));
@@ -95,32 +103,63 @@ std::shared_ptr<storage::TemporaryStore> SpillDirectory::acquire_index() {
   return index_;
 }
 
+<<<<<<< HEAD
 void SpillDirectory::release_index(std::shared_ptr<storage::TemporaryStore> index,
                                    storage::KeyRange range) {
   add_job([index = std::move(index), range = std::move(range)] { index->erase_range(range); });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+void SpillDirectory::release_index(storage::KeyRange range) {
+  add_job([this, range = std::move(range)] {
+    const std::lock_guard guard(index_mutex_);
+    --index_user_count_;
+    index_->erase_range(range);
+  });
+=======
+void SpillDirectory::release_index(storage::KeyRange range) {
+  add_job([this, range = std::move(range)] {
+    const LockGuard guard(index_mutex_);
+    --index_user_count_;
+    index_->erase_range(range);
+  });
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void SpillDirectory::add_job(std::function<void()> job) {
-  const std::lock_guard guard(job_mutex_);
+  const LockGuard guard(job_mutex_);
   jobs_.push_back(std::move(job));
   job_added_.notify_all();
+<<<<<<< HEAD
   try {
     if (!worker_) {
       worker_.emplace("spill-cleanup", [this] { run_jobs(); });
     }
   } catch (const Error& error) {
     log_warning("{}; spill files remain until the next attempt", error.what());
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if (!worker_) {
+    worker_.emplace("spill-cleanup", [this] { run_jobs(); });
+=======
+  if (!worker_) {
+    worker_.emplace("spill", [this] { run_jobs(); });
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 }
 
 void SpillDirectory::run_jobs() {
   TimePoint deadline = kNoDeadline;
   while (true) {
-    std::unique_lock lock(job_mutex_);
-    if (!job_added_.wait_until(lock, [this] { return !jobs_.empty(); }, deadline)) {
+    UniqueLock lock(job_mutex_);
+    if (!job_added_.wait_until(
+            lock, [this]() REQUIRES(job_mutex_) { return !jobs_.empty(); }, deadline)) {
       lock.unlock();
       deadline = kNoDeadline;
+<<<<<<< HEAD
       if (const std::lock_guard guard(index_mutex_); index_.use_count() == 1) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      if (const std::lock_guard guard(index_mutex_); index_user_count_ == 0) {
+=======
+      if (const LockGuard guard(index_mutex_); index_user_count_ == 0) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
         index_.reset();
       }
       continue;
@@ -134,7 +173,7 @@ void SpillDirectory::run_jobs() {
       if (error.is_fatal()) {
         throw;
       }
-      log_warning("cannot remove spilled data: {}", error.what());
+      log_warning("cannot write or remove spilled data: {}", error.what());
     }
     deadline = make_deadline(kIndexIdleTimeout);
   }

@@ -1,5 +1,6 @@
 #include "transaction/spill_file.h"
 
+#include "common/activity_counters.h"
 #include "common/bytes.h"
 #include "common/checksum.h"
 
@@ -35,9 +36,11 @@ void SpillFile::flush() {
   directory_.check_disk_space(buffer_.size());
   if (!file_) {
     file_ = directory_.create_file();
+    count_activity(Activity::kTemporaryFiles);
   }
   file_->write_at(flushed_size_, buffer_);
   flushed_size_ += buffer_.size();
+  count_activity(Activity::kTemporaryBytes, buffer_.size());
   std::string().swap(buffer_);
   // Otherwise the kernel writes back gigabytes at once, ahead of the WAL's syncs.
   constexpr uint64_t kMaxUnsyncedSize = uint64_t{4} << 20;

@@ -3,7 +3,8 @@
 #include <algorithm>
 
 #include "common/bytes.h"
-#include "storage/temporary_store.h"
+#include "common/checksum.h"
+#include "transaction/index_write_buffer.h"
 #include "transaction/keys.h"
 
 namespace walshift::transaction {
@@ -123,7 +124,8 @@ std::string allocate_index_prefix(SpillDirectory& directory) {
 SpillIndex::SpillIndex(SpillDirectory& directory)
     : directory_(directory),
       prefix_(allocate_index_prefix(directory)),
-      store_(directory.acquire_index()) {}
+      store_(directory.acquire_index()),
+      buffer_(std::make_shared<IndexWriteBuffer>(store_)) {}
 
 SpillIndex::~SpillIndex() {
   directory_.release_index(std::move(store_), storage::make_prefix_range(prefix_));
@@ -131,14 +133,30 @@ SpillIndex::~SpillIndex() {
 
 // Returns how many of the last `items`, which share a storage id, belong in blocks.
 size_t SpillIndex::count_packable_items(std::span<const Item> items) const {
-  const auto found = partitions_.find(get_storage_id(items.front().first));
-  if (found == partitions_.end() || reservation_.get_size() >= get_work_memory_limit() / 64) {
+  const auto& partitions = read_as_only_writer(partitions_);
+  const auto found = partitions.find(get_storage_id(items.front().first));
+  if (found == partitions.end() || reservation_.get_size() >= get_work_memory_limit() / 64) {
     return 0;
   }
   const std::string_view max_key =
       std::max(found->second.single_bounds.last_key, found->second.block_bounds.last_key);
   const size_t count = items.end() - std::ranges::upper_bound(items, max_key, {}, &Item::first);
   return count >= kMinPackedItemCount ? count : 0;
+}
+
+void SpillIndex::filter_single_items(std::span<const Item> items) {
+  if (!single_filter_) {
+    return;
+  }
+  std::vector<uint64_t> hashes(items.size());
+  std::ranges::transform(items, hashes.begin(),
+                         [](const Item& item) { return compute_checksum(item.first); });
+  single_filter_->add_hashes(hashes);
+  const size_t added_size = single_filter_->get_memory_size() - filter_reservation_.get_size();
+  if (added_size > get_work_memory_limit() / 32 || !filter_reservation_.try_add_bytes(added_size)) {
+    single_filter_.reset();
+    filter_reservation_.release_all();
+  }
 }
 
 void SpillIndex::put_items(std::span<const Item> items) {
@@ -148,7 +166,8 @@ void SpillIndex::put_items(std::span<const Item> items) {
     std::vector<std::string_view> last_block_keys;
   };
   std::map<catalog::StorageId, Addition> additions;
-  std::vector<storage::TemporaryStore::Item> entries;
+  IndexWriteBuffer::Entries entries;
+  IndexWriteBuffer::Entries blocks;
   while (!items.empty()) {
     const catalog::StorageId storage_id = get_storage_id(items.front().first);
     const auto end = std::ranges::partition_point(
@@ -161,15 +180,28 @@ void SpillIndex::put_items(std::span<const Item> items) {
       entries.emplace_back(std::string(single_prefix_).append(key), value);
     }
     for (std::span unpacked_items = addition.packed_items; !unpacked_items.empty();) {
-      auto& [key, block] = entries.emplace_back(block_prefix_, "");
+      auto& [key, block] = blocks.emplace_back(block_prefix_, "");
       key += addition.last_block_keys.emplace_back(pack_block(unpacked_items, block));
     }
     items = {end, items.end()};
   }
+<<<<<<< HEAD
   store_->put_items(entries);
   const std::lock_guard guard(mutex_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  store_.put_items(entries);
+  const std::lock_guard guard(mutex_);
+=======
+  entries.insert(entries.begin(), std::move_iterator(blocks.begin()),
+                 std::move_iterator(blocks.end()));
+  buffer_->flush();
+  buffer_->set_entries(std::move(entries));
+  directory_.add_job([buffer = buffer_] { buffer->flush(); });
+  const LockGuard guard(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const auto& [storage_id, addition] : additions) {
     Partition& partition = partitions_[storage_id];
+    filter_single_items(addition.single_items);
     partition.single_bounds.add_items(addition.single_items);
     partition.block_bounds.add_items(addition.packed_items);
     for (const std::string_view key : addition.last_block_keys) {
@@ -180,22 +212,36 @@ void SpillIndex::put_items(std::span<const Item> items) {
 }
 
 bool SpillIndex::read_value(std::string_view key, std::string& value) const {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   const auto found = partitions_.find(get_storage_id(key));
   if (found == partitions_.end()) {
     return false;
   }
   const Partition& partition = found->second;
-  const bool may_be_single = partition.single_bounds.overlaps(key, key);
+  const bool may_be_single =
+      partition.single_bounds.overlaps(key, key) &&
+      (!single_filter_ || single_filter_->may_contain(compute_checksum(key)));
   std::string block_key;
   if (partition.block_bounds.overlaps(key, key)) {
     block_key = block_prefix_ + *std::ranges::lower_bound(partition.last_block_keys, key);
   }
   lock.unlock();
+<<<<<<< HEAD
   if (may_be_single && store_->read_value(std::string(single_prefix_).append(key), value)) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if (may_be_single && store_.read_value(std::string(single_prefix_).append(key), value)) {
+=======
+  if (may_be_single && buffer_->read_value(std::string(single_prefix_).append(key), value)) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     return true;
   }
+<<<<<<< HEAD
   if (std::string block; !block_key.empty() && store_->read_value(block_key, block)) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if (std::string block; !block_key.empty() && store_.read_value(block_key, block)) {
+=======
+  if (std::string block; !block_key.empty() && buffer_->read_value(block_key, block)) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     for (ByteReader reader(block); !reader.is_at_end();) {
       if (const auto item = BlockItem::decode(reader); item.key >= key) {
         value = item.value;
@@ -211,7 +257,7 @@ std::unique_ptr<storage::Iterator> SpillIndex::create_iterator(const storage::Ke
   if (range.begin >= range.end) {
     return nullptr;
   }
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   const auto found = partitions_.find(get_storage_id(range.begin));
   if (found == partitions_.end() ||
       !(found->second.single_bounds.overlaps(range.begin, range.end) ||
@@ -223,6 +269,9 @@ std::unique_ptr<storage::Iterator> SpillIndex::create_iterator(const storage::Ke
   const auto last_key = std::ranges::lower_bound(last_keys, range.end);
   const std::string block_end = last_key == last_keys.end() ? range.end : *last_key + '\0';
   lock.unlock();
+  if (!buffer_->is_empty()) {
+    runtime::run_blocking([this] { buffer_->flush(); });
+  }
   return std::make_unique<IndexIterator>(
       store_->create_iterator({single_prefix_ + range.begin, single_prefix_ + range.end},
                               direction),

@@ -2,14 +2,17 @@
 
 #include <deque>
 #include <map>
-#include <mutex>
 #include <span>
 
 #include "catalog/objects.h"
 #include "common/memory_budget.h"
+#include "common/mutex.h"
+#include "storage/bloom_filter.h"
 #include "transaction/spill_directory.h"
 
 namespace walshift::transaction {
+
+class IndexWriteBuffer;
 
 // Returns a key prefix that no other user of the index of `directory` has.
 std::string allocate_index_prefix(SpillDirectory& directory);
@@ -59,16 +62,27 @@ class SpillIndex {
   };
 
   size_t count_packable_items(std::span<const Item> items) const;
+  void filter_single_items(std::span<const Item> items) REQUIRES(mutex_);
 
   SpillDirectory& directory_;
   const std::string prefix_;                         // Of all entries in store_.
   const std::string single_prefix_ = prefix_ + 's';  // Precedes a key.
   const std::string block_prefix_ = prefix_ + 'b';   // Precedes the last key of a block.
+<<<<<<< HEAD
   std::shared_ptr<storage::TemporaryStore> store_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  storage::TemporaryStore& store_;
+=======
+  storage::TemporaryStore& store_;
+  const std::shared_ptr<IndexWriteBuffer> buffer_;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   MemoryReservation reservation_;  // For last_block_keys.
 
-  mutable std::mutex mutex_;
-  std::map<catalog::StorageId, Partition> partitions_;
+  mutable Mutex mutex_;
+  std::map<catalog::StorageId, Partition> partitions_ GUARDED_BY(mutex_);
+  // Has the keys with entries of their own, until it exceeds its share of memory.
+  std::optional<storage::BloomFilter> single_filter_ GUARDED_BY(mutex_){size_t{16} << 10};
+  MemoryReservation filter_reservation_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::transaction

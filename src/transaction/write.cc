@@ -1,5 +1,6 @@
 #include "transaction/write.h"
 
+#include "transaction/value/inline_rows.h"
 #include "types/row_codec.h"
 
 namespace walshift::transaction {
@@ -17,7 +18,12 @@ void WriteEncoder::append_lean_entry(const Write& write,
     if (write.type == EntryType::kCatalogChange) {
       encode_entry({.type = write.type, .value = *write.value}, output);
     }
-  } else if (write.value && stored_value && write.type != EntryType::kPut) {
+  } else if (write.type == EntryType::kPutValue || write.type == EntryType::kRetireValue) {
+    if (write.value || stored_value) {
+      append_rich_entry(write, output);
+    }
+  } else if (write.value && stored_value && write.type != EntryType::kPut &&
+             !moves_values_out(*stored_value, *write.value)) {
     encode_entry({.type = EntryType::kPatch,
                   .key = write.key,
                   .value = make_patch(*stored_value, *write.value)},
@@ -30,10 +36,15 @@ void WriteEncoder::append_lean_entry(const Write& write,
 }
 
 void WriteEncoder::append_rich_entry(const Write& write, std::string& output) {
+  if (write.is_reservation_marker()) {
+    return;
+  }
   Entry entry{write.type, write.table_oid, write.key, write.value.value_or(""),
               write.old_value.value_or("")};
   if (write.type == EntryType::kUpdate) {
     entry.value = make_patch(entry.old_row, entry.value);
+  } else if (write.type == EntryType::kRetireValue) {
+    entry.value = entry.old_row;
   }
   encode_entry(entry, output);
 }

@@ -25,6 +25,11 @@ struct Write {
   std::optional<std::string_view> old_value;  // For kKeyUpdate, the row under its old key.
   size_t index = 0;                           // The number of earlier writes. Set by WriteSet.
 
+  // A marker gives a reservation its position among the writes, for savepoints and statement views.
+  // It has no entry in the WAL.
+  static Write make_reservation_marker() { return {.type = EntryType::kUpdate}; }
+  bool is_reservation_marker() const { return type == EntryType::kUpdate && key.empty(); }
+
   // Returns what `key` had before this write.
   std::optional<std::string_view> get_replaced_value() const {
     return type == EntryType::kKeyUpdate ? std::nullopt : old_value;

@@ -1,5 +1,7 @@
 #include "transaction/write_set.h"
 
+#include "common/cache_line.h"
+#include "common/checksum.h"
 #include "runtime/task.h"
 #include "storage/batch.h"
 
@@ -13,6 +15,13 @@ WriteSet::WriteSet(std::shared_ptr<Spill> spill, size_t spilled_count)
       spilled_count_(spilled_count),
       spill_reader_(std::make_unique<Spill::Reader>(*spill_)) {}
 
+void WriteSet::prefetch_state() const {
+  prefetch_object(this);
+  if (!writes_.empty()) {
+    prefetch_bytes(&writes_.back(), 2 * sizeof(LinkedWrite));
+  }
+}
+
 std::string_view WriteSet::copy_bytes(std::string_view bytes) {
   memory_size_ += bytes.size();
   return storage::copy_to_arena(arena_, bytes);
@@ -23,6 +32,7 @@ void WriteSet::add_write(const Write& write) {
   memory_size_ += sizeof(LinkedWrite) + kKeyMapNodeSize;
   uint32_t previous_index = kNoIndex;
   if (!write.key.empty()) {
+    key_filter_.set(compute_checksum(write.key) % kFilterSize);
     uint32_t& last_index =
         last_indexes_.try_emplace(last_indexes_.end(), write.key, kNoIndex)->second;
     previous_index = std::exchange(last_index, static_cast<uint32_t>(writes_.size()));
@@ -63,7 +73,8 @@ const Write* WriteSet::find_visible_write(uint32_t last_index, size_t write_coun
 const Write* WriteSet::find_write(std::string_view key, size_t write_count) const {
   const Write* write = nullptr;
   // A load in key order needs no search.
-  if (!last_indexes_.empty() && key <= last_indexes_.rbegin()->first) {
+  if (!last_indexes_.empty() && key_filter_[compute_checksum(key) % kFilterSize] &&
+      key <= last_indexes_.rbegin()->first) {
     if (const auto found = last_indexes_.find(key); found != last_indexes_.end()) {
       write = find_visible_write(found->second, write_count);
     }

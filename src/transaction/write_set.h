@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <map>
 #include <memory>
 #include <memory_resource>
@@ -31,6 +32,7 @@ class WriteSet {
   void add_write(const Write& write);
 
   size_t get_memory_size() const { return memory_size_; }
+  void prefetch_state() const;
 
   // The count does not go below that of the spilled writes, which are only cancelled.
   size_t get_write_count() const { return spilled_count_ + writes_.size(); }
@@ -52,6 +54,7 @@ class WriteSet {
 
  private:
   static constexpr uint32_t kNoIndex = UINT32_MAX;
+  static constexpr size_t kFilterSize = 512;
 
   struct LinkedWrite : Write {
     uint32_t previous_index = kNoIndex;  // In writes_, of the preceding write to the key.
@@ -65,6 +68,8 @@ class WriteSet {
   std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
   std::vector<LinkedWrite> writes_;
   KeyMap last_indexes_{&arena_};  // Never shrinks, so that cursors stay valid.
+  // Has a bit for each key of last_indexes_. Most reads are of other keys, and skip the search.
+  std::bitset<kFilterSize> key_filter_;
   size_t memory_size_ = 0;
 
   const std::shared_ptr<Spill> spill_;

@@ -5,6 +5,7 @@
 #include "types/input_memory.h"
 #include "types/interval.h"
 #include "types/numeric.h"
+#include "types/xid_snapshot.h"
 
 namespace walshift::types {
 namespace {
@@ -84,8 +85,15 @@ Value read_value(ByteReader& reader, Oid type, const FormatOptions& options) {
     case kRegclass:
     case kRegnamespace:
     case kRegproc:
+    case kRegprocedure:
     case kRegtype:
       return Value::from_integer(reader.read_big_endian<uint32_t>());
+    case kTid: {
+      const int64_t block_number = reader.read_big_endian<uint32_t>();
+      return Value::from_integer(block_number << 16 | reader.read_big_endian<uint16_t>());
+    }
+    case kPgSnapshot:
+      return Value::from_text(XidSnapshot::read_binary(reader).format_text());
     case kFloat4:
       return Value::from_float(std::bit_cast<float>(reader.read_big_endian<uint32_t>()));
     case kFloat8:
@@ -155,6 +163,8 @@ void append_binary(std::string& output, const Value& value, Oid type) {
     writer.write_big_endian(interval.microseconds);
     writer.write_big_endian(interval.days);
     writer.write_big_endian(interval.months);
+  } else if (type == kPgSnapshot) {
+    XidSnapshot::parse_text(value.get_text()).append_binary(output);
   } else if (type == kJsonb) {
     output.append(1, kJsonbVersion).append(value.get_text());
   } else if (type == kRecord) {

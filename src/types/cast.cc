@@ -267,7 +267,7 @@ Value cast_value(const Value& value, Oid source, Type target, CastContext contex
     return value;
   }
   if (source == kUnknown && target.oid == kInterval) {
-    return parse_text(value.get_text(), target);  // The typmod can supply the unit.
+    return parse_text(value.get_text(), target, options);  // The typmod can supply the unit.
   }
   if (value.get_kind() != Value::Kind::kArray || !is_array_type(target.oid)) {
     return apply_typmod(convert_scalar(value, source, target.oid, options), target, context);

@@ -48,6 +48,30 @@ absl::CivilDay convert_date_to_day(int64_t date) {
   return absl::CivilDay(int{day.year()}, unsigned{day.month()}, unsigned{day.day()});
 }
 
+// Appends the date and any `time_of_day` in a format other than ISO, without zone and era.
+void append_traditional_format(std::string& output, absl::CivilDay day, int64_t year,
+                               std::optional<int64_t> time_of_day, DatetimeStyle style) {
+  const bool is_day_first = style.order == DateOrder::kDmy || style.format == DateFormat::kGerman;
+  std::string time;
+  if (time_of_day) {
+    append_clock_time(time = " ", *time_of_day);
+  }
+  if (style.format == DateFormat::kPostgres && time_of_day) {
+    const std::string_view month = kMonthNames[day.month() - 1].substr(0, 3);
+    output += kWeekdayNames[static_cast<int>(absl::GetWeekday(day))].substr(0, 3);
+    output += is_day_first ? fmt::format(" {:02} {}", day.day(), month)
+                           : fmt::format(" {} {:02}", month, day.day());
+    output += fmt::format("{} {:04}", time, year);
+    return;
+  }
+  const char separator = style.format == DateFormat::kSql      ? '/'
+                         : style.format == DateFormat::kGerman ? '.'
+                                                               : '-';
+  output +=
+      fmt::format("{1:02}{0}{2:02}{0}{3:04}{4}", separator, is_day_first ? day.day() : day.month(),
+                  is_day_first ? day.month() : day.day(), year, time);
+}
+
 }  // namespace
 
 int64_t check_timestamp_range(__int128 time) {
@@ -94,7 +118,8 @@ void append_clock_time(std::string& output, uint64_t microseconds) {
   }
 }
 
-void append_datetime(std::string& output, int64_t value, Oid type, const TimeZone& zone) {
+void append_datetime(std::string& output, int64_t value, Oid type, const TimeZone& zone,
+                     DatetimeStyle style) {
   if (type == kTime) {
     append_clock_time(output, value);
     return;
@@ -106,15 +131,25 @@ void append_datetime(std::string& output, int64_t value, Oid type, const TimeZon
   const int64_t local_time = type == kTimestamptz ? zone.convert_to_local(value) : value;
   const absl::CivilDay day =
       convert_date_to_day(type == kDate ? value : convert_timestamp_to_date(local_time));
-  append_padded_number(output, day.year() > 0 ? day.year() : 1 - day.year(), 4);
-  append_two_digits(output, '-', day.month());
-  append_two_digits(output, '-', day.day());
-  if (type != kDate) {
-    output += ' ';
-    append_clock_time(output, get_time_of_day(local_time));
-  }
-  if (type == kTimestamptz) {
-    append_zone_offset(output, (local_time - value) / kMicrosecondsPerSecond);
+  const int64_t year = day.year() > 0 ? day.year() : 1 - day.year();
+  if (style.format == DateFormat::kIso) [[likely]] {
+    append_padded_number(output, year, 4);
+    append_two_digits(output, '-', day.month());
+    append_two_digits(output, '-', day.day());
+    if (type != kDate) {
+      output += ' ';
+      append_clock_time(output, get_time_of_day(local_time));
+    }
+    if (type == kTimestamptz) {
+      append_zone_offset(output, (local_time - value) / kMicrosecondsPerSecond);
+    }
+  } else {
+    append_traditional_format(
+        output, day, year,
+        type == kDate ? std::nullopt : std::optional(get_time_of_day(local_time)), style);
+    if (type == kTimestamptz) {
+      output.append(" ").append(zone.get_abbreviation(value));
+    }
   }
   if (day.year() <= 0) {
     output += " BC";

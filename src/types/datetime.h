@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "types/datetime_style.h"
 #include "types/text.h"
 #include "types/time_zone.h"
 #include "types/type.h"
@@ -51,8 +52,9 @@ int64_t make_timestamp(absl::CivilDay day, int64_t time_of_day = 0);
 void append_clock_time(std::string& output, uint64_t microseconds);
 
 // `type` is one of the four types, and `zone` applies to timestamptz only.
-void append_datetime(std::string& output, int64_t value, Oid type, const TimeZone& zone);
-int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone);
+void append_datetime(std::string& output, int64_t value, Oid type, const TimeZone& zone,
+                     DatetimeStyle style);
+int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone, DateOrder order);
 
 // Returns the value of a digit sequence, saturated at INT64_MAX.
 int64_t parse_digits(std::string_view digits);

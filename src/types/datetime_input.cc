@@ -40,11 +40,18 @@ int64_t parse_fraction(std::string_view digits) {
 }
 
 // Splits the input into tokens where PostgreSQL does, and assigns each to fields that are still
-// missing. An ambiguous date is month, day, year (DateStyle MDY).
+// missing. `order` applies to an ambiguous date.
 class DatetimeParser {
  public:
+<<<<<<< HEAD
   DatetimeParser(std::string_view text, Oid type, const TimeZone& session_zone)
       : text_(text), type_(type), session_zone_(session_zone), scanner_(text) {}
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  DatetimeParser(std::string_view text, Oid type) : text_(text), type_(type), scanner_(text) {}
+=======
+  DatetimeParser(std::string_view text, Oid type, DateOrder order)
+      : text_(text), type_(type), order_(order), scanner_(text) {}
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   int64_t parse_value() {
     while (!scanner_.is_at_end()) {
@@ -268,12 +275,16 @@ class DatetimeParser {
     if (known == kYear && digits.size() == 3 && number >= 1 && number <= 366) {
       add_fields(kMonth | kDay);
       extra_days_ = number - 1;
-    } else if (known == (kMonth | kDay) ||
-               (is_long && (known == 0 || (known == kMonth && has_month_name)))) {
+    } else if (known == (kMonth | kDay) || ((is_long || order_ == DateOrder::kYmd) &&
+                                            (known == 0 || (known == kMonth && has_month_name)))) {
       add_fields(kYear);
       year_ = number;
       has_short_year_ = !is_long;
-    } else if (has_fields(kMonth)) {
+    } else if (known == (kYear | kMonth) && has_month_name && is_long && has_short_year_) {
+      add_fields(kDay);  // The first number was not the year after all.
+      day_ = std::exchange(year_, number);
+      has_short_year_ = false;
+    } else if (has_fields(kMonth) || (known == 0 && order_ == DateOrder::kDmy)) {
       add_fields(kDay);
       day_ = number;
     } else {
@@ -332,7 +343,8 @@ class DatetimeParser {
       const bool follows_day =
           has_fields(kMonth) && !has_month_name_ && month_ >= 1 && month_ <= 31;
       add_fields(follows_day ? kDay : kMonth);
-      day_ = std::exchange(month_, month);
+      day_ = follows_day ? month_ : day_;
+      month_ = month;
       has_month_name_ = true;
     } else if (word == "am" || word == "pm") {
       add_fields(kMeridiem);
@@ -384,7 +396,12 @@ class DatetimeParser {
 
   std::string_view text_;
   Oid type_;
+<<<<<<< HEAD
   const TimeZone& session_zone_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  DateOrder order_;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   Scanner scanner_;
   unsigned fields_ = 0;
   Prefix prefix_ = Prefix::kNone;
@@ -456,7 +473,7 @@ std::optional<int64_t> read_zone_offset(Scanner& scanner) {
   return sign * ((hours * 60 + minutes) * 60 + seconds);
 }
 
-int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone) {
+int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone, DateOrder order) {
   static const std::map<std::string, int64_t> special_values = {
       {"infinity", INT64_MAX},
       {"+infinity", INT64_MAX},
@@ -468,7 +485,13 @@ int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone) {
   if (special != special_values.end() && type != kTime) {
     return type == kDate ? convert_timestamp_to_date(special->second) : special->second;
   }
+<<<<<<< HEAD
   return DatetimeParser(text, type, zone).parse_value();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  return DatetimeParser(text, type).parse_value(zone);
+=======
+  return DatetimeParser(text, type, order).parse_value(zone);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace walshift::types

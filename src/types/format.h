@@ -4,12 +4,12 @@
 #include <string>
 #include <string_view>
 
+#include "types/datetime_style.h"
 #include "types/time_zone.h"
 #include "types/type.h"
 #include "types/value.h"
 
-// PostgreSQL's text and binary formats (DateStyle ISO, IntervalStyle postgres, bytea_output hex).
-// A `value` must not be NULL. Thread-safe.
+// PostgreSQL's text and binary formats (bytea_output hex). A `value` must not be NULL. Thread-safe.
 namespace walshift::types {
 
 // Maps the values of regclass, regnamespace, regproc and regtype (`alias_type`) to and from names.
@@ -41,6 +41,7 @@ struct FormatOptions {
   const ObjectNameResolver* object_names = nullptr;
   // Not owned. If null, no enum value can be read.
   const EnumResolver* enums = nullptr;
+  DatetimeStyle datetime_style;
 };
 
 void append_text(std::string& output, const Value& value, Oid type,

@@ -57,14 +57,25 @@ Interval make_quantity(__int128 count, double fraction, TimeUnit unit) {
                               : scale_interval(length, fraction));
 }
 
+// The hyphen between years and months is no sign.
+bool has_only_leading_minus(std::string_view text) {
+  const auto is_sign = [](char previous, char character) {
+    return character == '+' || (character == '-' && !absl::ascii_isdigit(previous));
+  };
+  text.remove_prefix(std::min(text.find_first_not_of("@ "), text.size()));
+  return text.starts_with('-') && std::ranges::adjacent_find(text, is_sign) == text.end();
+}
+
 // Throws 22008 if a field overflows.
 class IntervalParser {
  public:
-  IntervalParser(std::string_view text, TimeUnit default_unit)
+  IntervalParser(std::string_view text, TimeUnit default_unit, IntervalStyle style)
       : text_(text),
         default_unit_(default_unit),
         lower_text_(convert_to_lower(trim_spaces(text))),
-        scanner_(lower_text_) {}
+        scanner_(lower_text_),
+        negates_all_fields_(style == IntervalStyle::kSqlStandard &&
+                            has_only_leading_minus(lower_text_)) {}
 
   Interval parse_value() {
     if (lower_text_ == "infinity" || lower_text_ == "+infinity" || lower_text_ == "-infinity") {
@@ -110,7 +121,8 @@ class IntervalParser {
 
   // The sign applies before the range check, so that each field can have its lowest value.
   Interval read_field() {
-    const int sign = scanner_.read_sign();
+    const int written_sign = scanner_.read_sign();
+    const int sign = negates_all_fields_ ? -1 : written_sign;
     scanner_.skip_spaces();
     const std::string_view digits = scanner_.read_digits();
     const int64_t count = parse_digits(digits);
@@ -179,6 +191,7 @@ class IntervalParser {
   std::optional<TimeUnit> default_unit_;
   std::string lower_text_;
   Scanner scanner_;
+  bool negates_all_fields_;
   bool is_iso_date_part_ = false;
   int used_unit_mask_ = 0;
 };
@@ -279,31 +292,9 @@ int64_t add_interval_to_timestamp(int64_t time, Interval interval, const TimeZon
   return check_timestamp_range(__int128{time} + interval.microseconds);
 }
 
-void append_interval(std::string& output, Interval interval) {
-  int64_t previous_count = 0;
-  // Appends the separator and sign of a field and returns its magnitude.
-  const auto start_field = [&](int64_t count) {
-    output += previous_count == 0 ? "" : " ";
-    output += count < 0 ? "-" : previous_count < 0 ? "+" : "";
-    previous_count = count;
-    return count < 0 ? -static_cast<uint64_t>(count) : static_cast<uint64_t>(count);
-  };
-  const auto append_count = [&](int64_t count, std::string_view unit) {
-    if (count != 0) {
-      output += fmt::format("{} {}{}", start_field(count), unit, count == 1 ? "" : "s");
-    }
-  };
-  append_count(interval.months / 12, "year");
-  append_count(interval.months % 12, "mon");
-  append_count(interval.days, "day");
-  if (interval.microseconds != 0 || previous_count == 0) {
-    append_clock_time(output, start_field(interval.microseconds));
-  }
-}
-
-Interval parse_interval(std::string_view text, TimeUnit default_unit) {
+Interval parse_interval(std::string_view text, TimeUnit default_unit, IntervalStyle style) {
   try {
-    return IntervalParser(text, default_unit).parse_value();
+    return IntervalParser(text, default_unit, style).parse_value();
   } catch (const Error& error) {
     if (error.get_state() != sql_state::kDatetimeFieldOverflow) {
       throw;

@@ -60,10 +60,10 @@ Interval scale_interval(Interval interval, double factor, double divisor = 1);
 // Adds months and days in the calendar of `zone`, which is UTC for the type timestamp.
 int64_t add_interval_to_timestamp(int64_t time, Interval interval, const TimeZone& zone);
 
-void append_interval(std::string& output, Interval interval);
+void append_interval(std::string& output, Interval interval, IntervalStyle style);
 
 // Accepts PostgreSQL's style ("1 day 02:00:00") and ISO 8601 durations ("P1DT2H"). A final number
 // without a unit has `default_unit`.
-Interval parse_interval(std::string_view text, TimeUnit default_unit = TimeUnit::kSecond);
+Interval parse_interval(std::string_view text, TimeUnit default_unit, IntervalStyle style);
 
 }  // namespace walshift::types

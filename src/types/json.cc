@@ -5,6 +5,7 @@
 #include "common/error.h"
 #include "runtime/task.h"
 #include "types/input_memory.h"
+#include "types/json_scanner.h"
 #include "types/key_codec.h"
 #include "types/numeric.h"
 #include "types/text.h"
@@ -29,15 +30,11 @@ class JsonReader {
     check_syntax(scanner_.is_at_end());
   }
 
-  // Returns the member's key, which is empty in an array, and its value.
-  std::pair<std::string_view, std::string_view> read_member(bool has_key, size_t depth) {
-    runtime::yield_if_due();
-    std::string_view key;
-    if (has_key) {
-      key = read_value(depth);
-      check_syntax(key.starts_with('"') && scanner_.consume(':'));
-    }
-    return {key, read_value(depth)};
+  // Also skips the colon.
+  std::string_view read_key(size_t depth) {
+    const std::string_view key = read_value(depth);
+    check_syntax(key.starts_with('"') && scanner_.consume(':'));
+    return key;
   }
 
   size_t get_offset() const { return text_.size() - scanner_.get_remaining_size(); }
@@ -86,7 +83,11 @@ class JsonReader {
       return;
     }
     do {
-      read_member(closing_bracket == '}', depth);
+      runtime::yield_if_due();
+      if (closing_bracket == '}') {
+        read_key(depth);
+      }
+      read_value(depth);
     } while (scanner_.consume(','));
     check_syntax(scanner_.consume(closing_bracket));
   }
@@ -241,19 +242,30 @@ std::optional<JsonMember> JsonMemberReader::read_member() {
   if (unread_text_.empty()) {
     return std::nullopt;
   }
-  JsonReader reader(unread_text_);
-  const auto [key, json] = reader.read_member(is_object_, 1);
+  std::string_view text = unread_text_.substr(0, skip_json_members(unread_text_, 1).size);
   // A comma follows each member but the last.
-  unread_text_.remove_prefix(std::min(reader.get_offset() + 1, unread_text_.size()));
-  return JsonMember{is_object_ ? decode_json_string(key) : std::string(), json};
+  unread_text_.remove_prefix(std::min(text.size() + 1, unread_text_.size()));
+  std::string key;
+  if (is_object_) {
+    JsonReader reader(text);
+    key = decode_json_string(reader.read_key(1));
+    text.remove_prefix(reader.get_offset());
+  }
+  runtime::yield_if_due();
+  return JsonMember{std::move(key), trim_spaces(text)};
+}
+
+size_t JsonMemberReader::skip_members(size_t max_count) {
+  if (unread_text_.empty() || max_count == 0) {
+    return 0;
+  }
+  const auto [count, size] = skip_json_members(unread_text_, max_count);
+  unread_text_.remove_prefix(std::min(size + 1, unread_text_.size()));
+  return count;
 }
 
 size_t count_json_members(std::string_view json) {
-  size_t count = 0;
-  for (JsonMemberReader reader(json); reader.read_member();) {
-    ++count;
-  }
-  return count;
+  return JsonMemberReader(json).skip_members(SIZE_MAX);
 }
 
 std::vector<JsonMember> list_json_members(std::string_view json) {
@@ -353,6 +365,9 @@ void append_as_json(std::string& output, const Value& value, Oid type,
       append_as_json(output, record.fields[index], record.field_types[index], options);
     }
     output += '}';
+  } else if (type == kDate || type == kTimestamp || type == kTimestamptz) {
+    append_scalar_as_json(output, format_text(value, type, {options.time_zone}),
+                          type);  // In any DateStyle.
   } else {
     append_scalar_as_json(output, format_text(value, type, options), type);
   }

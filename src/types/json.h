@@ -36,6 +36,8 @@ class JsonMemberReader {
 
   // Returns nullopt after the last member.
   std::optional<JsonMember> read_member();
+  // Returns how many members it has skipped.
+  size_t skip_members(size_t max_count);
 
  private:
   bool is_object_;

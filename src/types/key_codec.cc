@@ -2,6 +2,7 @@
 
 #include "common/bytes.h"
 #include "runtime/task.h"
+#include "types/key_decoder.h"
 #include "types/sort_form.h"
 
 namespace walshift::types {
@@ -47,8 +48,8 @@ bool skip_value(ByteReader& reader, uint8_t mask) {
       return true;
     case kBytesTag:
       do {
-        while (read_byte() != 0) {
-        }
+        const std::string_view bytes = reader.get_remaining();
+        reader.read_bytes(std::min(bytes.find(static_cast<char>(mask)), bytes.size()) + 1);
       } while (read_byte() != 0);
       return true;
     case kCompositeTag:
@@ -94,6 +95,41 @@ size_t get_key_value_size(std::string_view key, KeyOrder order) {
   ByteReader reader(key);
   skip_value(reader, order.is_descending ? 0xFF : 0);
   return key.size() - reader.get_remaining().size();
+}
+
+bool can_decode_key(Oid type) {
+  return is_integer_type(type) || is_enum_type(type) || type == kBool || type == kDate ||
+         type == kTime || type == kTimestamp || type == kTimestamptz || type == kText ||
+         type == kVarchar || type == kUuid || type == kBytea;
+}
+
+Value decode_key_value(std::string_view& key, KeyOrder order) {
+  // Most strings are ascending and have no zero byte.
+  if (const size_t end = key.starts_with(static_cast<char>(kBytesTag)) ? key.find('\0') : 0;
+      end > 0 && end < key.size() - 1 && key[end + 1] == '\0' && !order.is_descending) {
+    return Value::from_bytes(std::exchange(key, key.substr(end + 2)).substr(1, end - 1));
+  }
+  const std::string_view encoded = key.substr(0, get_key_value_size(key, order));
+  key.remove_prefix(encoded.size());
+  const auto get_byte = [&](size_t index) {
+    return static_cast<uint8_t>(order.is_descending ? ~encoded[index] : encoded[index]);
+  };
+  const uint8_t tag = get_byte(0);
+  if (tag == kLowNullTag || tag == kHighNullTag) {
+    return {};
+  }
+  if (tag == kBytesTag) {
+    std::string bytes;
+    for (size_t index = 1; index + 2 < encoded.size(); index += get_byte(index) == 0 ? 2 : 1) {
+      bytes += static_cast<char>(get_byte(index));
+    }
+    return Value::from_bytes(bytes);
+  }
+  uint64_t integer = tag < kZeroTag ? UINT64_MAX : 0;
+  for (size_t index = 1; index < encoded.size(); ++index) {
+    integer = integer << 8 | get_byte(index);
+  }
+  return Value::from_integer(static_cast<int64_t>(integer));
 }
 
 }  // namespace walshift::types

@@ -3,7 +3,12 @@
 #include <set>
 
 #include "common/bytes.h"
+<<<<<<< HEAD
 #include "types/input_memory.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "types/external_value.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::types {
 namespace {
@@ -16,11 +21,18 @@ enum class Encoding : uint8_t {
   kBytes,           // A varint size and the bytes.
   kArray,           // Like kBytes, holding the lower bound and the elements as fields numbered 0.
   kRecord,          // Like kArray, holding the names and then each field's type and value.
+  kReference,       // Like kBytes, holding a ValueReference. From format 2.
 };
 constexpr int kEncodingBits = 3;
 
-[[noreturn, gnu::noinline]] void throw_invalid_header(uint64_t header) {
-  throw Error(sql_state::kDataCorrupted, "invalid field header {} in row", header);
+ValueReference decode_reference(std::string_view payload) {
+  ByteReader reader(payload);
+  return {reader.read_varint(), reader.read_varint(), static_cast<uint32_t>(reader.read_varint()),
+          reader.read_fixed<uint32_t>(), reader.read_fixed<bool>()};
+}
+
+[[gnu::noinline]] Value decode_external_value(std::string_view payload) {
+  return Value::from_reference(decode_reference(payload));
 }
 
 // Iterates over the fields of a row without materializing their values.
@@ -34,6 +46,8 @@ class FieldCursor {
   // At the end, the result exceeds every attribute number.
   uint64_t get_attribute_number() const { return attribute_number_; }
   std::string_view get_encoded_field() const { return field_; }
+  bool is_reference() const { return encoding_ == Encoding::kReference; }
+  ValueReference get_reference() const { return decode_reference(bytes_); }
 
   [[gnu::always_inline]] void advance_field() {
     const std::string_view input = reader_.get_remaining();
@@ -59,10 +73,9 @@ class FieldCursor {
       case Encoding::kBytes:
       case Encoding::kArray:
       case Encoding::kRecord:
+      case Encoding::kReference:
         bytes_ = reader_.read_bytes(read_varint());
         break;
-      default:
-        throw_invalid_header(header);
     }
     field_ = input.substr(0, input.size() - reader_.get_remaining().size());
   }
@@ -88,6 +101,8 @@ class FieldCursor {
         return decode_array(bytes_);
       case Encoding::kRecord:
         return decode_record(bytes_);
+      case Encoding::kReference:
+        return decode_external_value(bytes_);
       case Encoding::kNull:
         break;
     }
@@ -232,24 +247,68 @@ std::string encode_row(std::span<const Value> values) {
   return row;
 }
 
-void decode_row(std::string_view row, std::span<Value> values, ColumnMask skipped_columns) {
+bool decode_row(std::string_view row, std::span<Value> values, ColumnMask skipped_columns) {
   if (values.size() < kColumnMaskSize) {
     values =
         values.first(std::bit_width(~skipped_columns & ((ColumnMask{1} << values.size()) - 1)));
   }
   if (values.empty()) {
-    return;
+    return false;
   }
+  bool has_reference = false;
   for (FieldCursor cursor(row); cursor.get_attribute_number() - 1 < values.size();
        cursor.advance_field()) {
     const size_t index = cursor.get_attribute_number() - 1;
     if (index >= kColumnMaskSize || (skipped_columns >> index & 1) == 0) {
       values[index] = cursor.get_value();
+      has_reference |= cursor.is_reference();
     }
     if (index + 1 == values.size()) {
-      return;
+      break;
     }
   }
+  return has_reference;
+}
+
+bool has_value_references(std::string_view row) {
+  for (FieldCursor cursor(row); !cursor.is_at_end(); cursor.advance_field()) {
+    if (cursor.is_reference()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::vector<EncodedField> list_fields(std::string_view row) {
+  std::vector<EncodedField> fields;
+  for (FieldCursor cursor(row); !cursor.is_at_end(); cursor.advance_field()) {
+    fields.push_back(
+        {static_cast<AttributeNumber>(cursor.get_attribute_number()), cursor.get_encoded_field(),
+         cursor.is_reference() ? std::optional(cursor.get_reference()) : std::nullopt});
+  }
+  return fields;
+}
+
+void append_reference_field(std::string& output, AttributeNumber attribute_number,
+                            const ValueReference& reference) {
+  std::string payload;
+  ByteWriter payload_writer(payload);
+  payload_writer.write_varint(reference.term);
+  payload_writer.write_varint(reference.number);
+  payload_writer.write_varint(reference.size);
+  payload_writer.write_fixed(reference.checksum);
+  payload_writer.write_fixed(reference.is_array);
+  ByteWriter writer(output);
+  writer.write_varint(attribute_number << kEncodingBits | static_cast<int>(Encoding::kReference));
+  writer.write_string(payload);
+}
+
+std::string_view remove_attribute_number(std::span<char> field) {
+  ByteReader reader({field.data(), field.size()});
+  const uint64_t header = reader.read_varint();
+  field = field.last(reader.get_remaining().size() + 1);
+  field[0] = static_cast<char>(header & ((1 << kEncodingBits) - 1));
+  return {field.data(), field.size()};
 }
 
 Value decode_field(std::string_view row, AttributeNumber attribute_number,

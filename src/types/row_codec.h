@@ -23,7 +23,11 @@ using AttributeNumber = int16_t;
 using ColumnMask = uint64_t;
 inline constexpr size_t kColumnMaskSize = 64;
 
-// Appends one field. Calls must be in ascending `attribute_number`.
+// A table stores the large values of a larger row externally (types/external_value.h).
+inline constexpr size_t kMaxInlineRowSize = 2000;
+
+// Appends one field. Calls must be in ascending `attribute_number`. These three functions write the
+// contents of an external value, not its reference.
 void append_field(std::string& output, AttributeNumber attribute_number, const Value& value);
 
 void append_row(std::string& output, std::span<const Value> values);
@@ -31,7 +35,11 @@ std::string encode_row(std::span<const Value> values);
 
 // Assigns the fields of a row or patch to `values`, ignoring those beyond its size. An absent
 // column is not assigned, so the caller first sets added columns to their missing values.
-void decode_row(std::string_view row, std::span<Value> values, ColumnMask skipped_columns = 0);
+// Returns true if it has assigned an external value, whose source the caller must set.
+bool decode_row(std::string_view row, std::span<Value> values, ColumnMask skipped_columns = 0);
+
+// True if a field of `row` is a reference to an external value.
+bool has_value_references(std::string_view row);
 
 // Returns one column of `row`, or `missing_value` if it is absent.
 Value decode_field(std::string_view row, AttributeNumber attribute_number,

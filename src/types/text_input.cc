@@ -12,6 +12,7 @@
 #include "types/json.h"
 #include "types/numeric.h"
 #include "types/typmod.h"
+#include "types/xid_snapshot.h"
 
 namespace walshift::types {
 namespace {
@@ -228,6 +229,23 @@ class ArrayParser {
   Scanner scanner_;
 };
 
+std::optional<int64_t> parse_tid(std::string_view text) {
+  Scanner scanner(trim_spaces(text));
+  const auto read_number = [&](char prefix) {
+    const bool has_prefix = scanner.consume(prefix);
+    scanner.skip_spaces();
+    const std::string_view digits = scanner.read_digits();
+    return has_prefix && !digits.empty() ? parse_digits(digits) : INT64_MAX;
+  };
+  const int64_t block_number = read_number('(');
+  const int64_t offset = read_number(',');
+  if (block_number > UINT32_MAX || offset > UINT16_MAX || !scanner.consume(')') ||
+      !scanner.is_at_end()) {
+    return std::nullopt;
+  }
+  return block_number << 16 | offset;
+}
+
 Value parse_unconstrained_value(std::string_view text, Type full_type,
                                 const FormatOptions& options) {
   const Oid type = full_type.oid;
@@ -265,6 +283,10 @@ Value parse_unconstrained_value(std::string_view text, Type full_type,
       return parse_integer<uint32_t>(text, type);
     case kXid8:
       return parse_integer<uint64_t>(text, type);
+    case kTid:
+      return Value::from_integer(require_valid(parse_tid(text)));
+    case kPgSnapshot:
+      return Value::from_text(XidSnapshot::parse_text(text).format_text());
     case kPgLsn:
       return Value::from_lsn(require_valid(parse_lsn(text)));
     case kFloat4:
@@ -281,13 +303,16 @@ Value parse_unconstrained_value(std::string_view text, Type full_type,
     case kTime:
     case kTimestamp:
     case kTimestamptz:
-      return Value::from_integer(parse_datetime(text, type, options.time_zone));
+      return Value::from_integer(
+          parse_datetime(text, type, options.time_zone, options.datetime_style.order));
     case kInterval:
-      return parse_interval(text, find_interval_field(full_type).value_or(TimeUnit::kSecond))
+      return parse_interval(text, find_interval_field(full_type).value_or(TimeUnit::kSecond),
+                            options.datetime_style.interval)
           .to_value();
     case kRegclass:
     case kRegnamespace:
     case kRegproc:
+    case kRegprocedure:
     case kRegtype:
       return parse_object_name(text, type, options);
     case kInt2Vector:

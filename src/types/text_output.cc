@@ -145,6 +145,9 @@ void append_text(std::string& output, const Value& value, Oid type, const Format
     case kXid8:
       output += std::to_string(static_cast<Xid>(value.get_integer()));
       break;
+    case kTid:
+      output += fmt::format("({},{})", value.get_integer() >> 16, value.get_integer() & UINT16_MAX);
+      break;
     case kPgLsn:
       output += format_lsn(value.get_lsn());
       break;
@@ -173,14 +176,15 @@ void append_text(std::string& output, const Value& value, Oid type, const Format
     case kTime:
     case kTimestamp:
     case kTimestamptz:
-      append_datetime(output, value.get_integer(), type, options.time_zone);
+      append_datetime(output, value.get_integer(), type, options.time_zone, options.datetime_style);
       break;
     case kInterval:
-      append_interval(output, Interval::from_value(value));
+      append_interval(output, Interval::from_value(value), options.datetime_style.interval);
       break;
     case kRegclass:
     case kRegnamespace:
     case kRegproc:
+    case kRegprocedure:
     case kRegtype:
       output += format_object_name(static_cast<Oid>(value.get_integer()), type, options);
       break;

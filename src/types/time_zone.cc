@@ -99,7 +99,8 @@ const std::string* find_zone_file_name(std::string_view name) {
 std::optional<int> parse_offset_hours(std::string_view text) {
   double hours = 0;
   if (absl::SimpleAtod(std::string(text), &hours) && std::abs(hours * 3600) <= kMaxOffsetSeconds) {
-    return static_cast<int>(hours * 3600);
+    constexpr double kRoundingMargin = 1 + 1e-12;  // Most minutes are no exact fraction of an hour.
+    return static_cast<int>(hours * 3600 * kRoundingMargin);
   }
   return std::nullopt;
 }
@@ -207,6 +208,10 @@ int64_t TimeZone::convert_to_local(WallTime time) const {
     return time;
   }
   return time + zone_.At(kEpochTime + absl::Microseconds(time)).offset * kMicrosecondsPerSecond;
+}
+
+std::string_view TimeZone::get_abbreviation(WallTime time) const {
+  return zone_.At(kEpochTime + absl::Microseconds(time)).zone_abbr;
 }
 
 WallTime TimeZone::convert_to_utc(int64_t local_time) const {

@@ -49,6 +49,9 @@ class TimeZone {
   int64_t convert_to_local(WallTime time) const;
   WallTime convert_to_utc(int64_t local_time) const;
 
+  // Returns a text such as "CEST". `time` must be finite.
+  std::string_view get_abbreviation(WallTime time) const;
+
  private:
   explicit TimeZone(absl::TimeZone zone, std::string_view posix_abbreviation = {});
 

@@ -12,11 +12,11 @@ namespace walshift::types {
 namespace {
 
 constexpr std::string_view kUnsupportedTypeNames[] = {
-    "bit",          "box",       "cid",      "cidr",   "circle",  "daterange", "inet",
-    "int4range",    "int8range", "jsonpath", "line",   "lseg",    "macaddr",   "macaddr8",
-    "money",        "numrange",  "path",     "point",  "polygon", "regconfig", "regoper",
-    "regprocedure", "regrole",   "tid",      "timetz", "tsquery", "tsrange",   "tstzrange",
-    "tsvector",     "varbit",    "xml"};
+    "bit",     "box",       "cid",       "cidr",     "circle", "daterange",
+    "inet",    "int4range", "int8range", "jsonpath", "line",   "lseg",
+    "macaddr", "macaddr8",  "money",     "numrange", "path",   "point",
+    "polygon", "regconfig", "regoper",   "regrole",  "timetz", "tsquery",
+    "tsrange", "tstzrange", "tsvector",  "varbit",   "xml"};
 
 TypeInfo make_array_type(const TypeInfo& element) {
   return {element.array_type,
@@ -42,6 +42,7 @@ std::vector<TypeInfo> make_types() {
       {kRegproc, "regproc", "regproc", 4, Category::kNumeric, 1008},
       {kText, "text", "text", -1, Category::kString, kTextArray, true},
       {kOid, "oid", "oid", 4, Category::kNumeric, kOidArray, true},
+      {kTid, "tid", "tid", 6, Category::kUser, 1010},
       {kXid, "xid", "xid", 4, Category::kUser, 1011},
       {kOidVector, "oidvector", "oidvector", -1, Category::kArray, kInvalidOid, false, kOid},
       {kJson, "json", "json", -1, Category::kUser, 199},
@@ -57,6 +58,7 @@ std::vector<TypeInfo> make_types() {
       {kTimestamptz, "timestamptz", "timestamp with time zone", 8, Category::kDatetime, 1185, true},
       {kInterval, "interval", "interval", 16, Category::kTimespan, 1187, true},
       {kNumeric, "numeric", "numeric", -1, Category::kNumeric, 1231},
+      {kRegprocedure, "regprocedure", "regprocedure", 4, Category::kNumeric, 2207},
       {kRegclass, "regclass", "regclass", 4, Category::kNumeric, 2210},
       {kRegtype, "regtype", "regtype", 4, Category::kNumeric, 2211},
       {kRecord, "record", "record", -1, Category::kPseudo, 2287},
@@ -70,6 +72,7 @@ std::vector<TypeInfo> make_types() {
       {kPgLsn, "pg_lsn", "pg_lsn", 8, Category::kUser, 3221},
       {kJsonb, "jsonb", "jsonb", -1, Category::kUser, 3807},
       {kRegnamespace, "regnamespace", "regnamespace", 4, Category::kNumeric, 4090},
+      {kPgSnapshot, "pg_snapshot", "pg_snapshot", -1, Category::kUser, 5039},
       {kXid8, "xid8", "xid8", 8, Category::kUser, 271},
       {kAnyCompatible, "anycompatible", "anycompatible", 4, Category::kPseudo},
       {kAnyCompatibleArray, "anycompatiblearray", "anycompatiblearray", -1, Category::kPseudo},

@@ -21,6 +21,7 @@ inline constexpr Oid kInt4 = 23;
 inline constexpr Oid kRegproc = 24;
 inline constexpr Oid kText = 25;
 inline constexpr Oid kOid = 26;
+inline constexpr Oid kTid = 27;  // An integer: the block number, then 16 bits for the offset.
 inline constexpr Oid kXid = 28;
 inline constexpr Oid kOidVector = 30;
 inline constexpr Oid kJson = 114;
@@ -41,6 +42,7 @@ inline constexpr Oid kTimestamp = 1114;
 inline constexpr Oid kTimestamptz = 1184;
 inline constexpr Oid kInterval = 1186;
 inline constexpr Oid kNumeric = 1700;
+inline constexpr Oid kRegprocedure = 2202;
 inline constexpr Oid kRegclass = 2205;
 inline constexpr Oid kRegtype = 2206;
 inline constexpr Oid kRecord = 2249;
@@ -54,6 +56,7 @@ inline constexpr Oid kPgLsn = 3220;
 inline constexpr Oid kAnyEnum = 3500;
 inline constexpr Oid kJsonb = 3802;
 inline constexpr Oid kRegnamespace = 4089;
+inline constexpr Oid kPgSnapshot = 5038;  // Its text. See xid_snapshot.h.
 inline constexpr Oid kXid8 = 5069;
 inline constexpr Oid kAnyCompatible = 5077;
 inline constexpr Oid kAnyCompatibleArray = 5078;
@@ -131,7 +134,8 @@ constexpr bool is_string_type(Oid oid) {
 // The catalog arrays whose subscripts start at 0.
 constexpr bool is_vector_type(Oid oid) { return oid == kInt2Vector || oid == kOidVector; }
 constexpr bool is_oid_alias_type(Oid oid) {
-  return oid == kRegclass || oid == kRegtype || oid == kRegproc || oid == kRegnamespace;
+  return oid == kRegclass || oid == kRegtype || oid == kRegproc || oid == kRegprocedure ||
+         oid == kRegnamespace;
 }
 
 // Returns the type for a parsed type name, such as ("numeric", {10, 2}). Throws 0A000 for a

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/error.h"
+#include "types/external_value.h"
 #include "types/input_memory.h"
 
 namespace walshift::types {
@@ -27,6 +28,9 @@ struct Measured : Contents {
 };
 
 Extent get_extent(const Value& value) {
+  if (value.is_external()) {
+    return {.size = value.get_shared_size()};
+  }
   switch (value.get_kind()) {
     case Value::Kind::kArray:
       return static_cast<const Measured<Array>&>(value.get_array()).extent;
@@ -70,6 +74,10 @@ struct Value::ObjectBlock : Block {
   Measured<Contents> contents;
 };
 
+struct Value::ExternalBlock : Block {
+  ExternalValue value;
+};
+
 void Value::throw_wrong_kind(Tag tag, Tag expected_tag) {
   throw Error(sql_state::kInternalError, "value has kind {}, expected {}", tag & kKindMask,
               expected_tag & kKindMask);
@@ -86,6 +94,10 @@ void Value::release_block(Block* block, Tag tag, size_t size) noexcept {
   // The only owner needs no atomic decrement.
   if (block->reference_count.load(std::memory_order_acquire) != 1 &&
       block->reference_count.fetch_sub(1, std::memory_order_acq_rel) != 1) {
+    return;
+  }
+  if ((tag & kExternalFlag) != 0) {
+    delete static_cast<ExternalBlock*>(block);
     return;
   }
   if (size >= kLargeValueSize) {
@@ -113,7 +125,28 @@ Value Value::from_bytes(std::string_view bytes) {
   return value;
 }
 
+Value Value::from_reference(const ValueReference& reference) {
+  Block* block = new ExternalBlock{{}, ExternalValue(reference)};
+  Value value(reference.is_array ? kExternalArrayTag : kExternalBytesTag, block);
+  value.data_.tail |= reference.size;  // Only the loaded contents count as large_value_memory.
+  return value;
+}
+
+ExternalValue& Value::get_external() const {
+  return static_cast<ExternalBlock*>(get_block())->value;
+}
+
+std::string_view Value::load_external_bytes() const {
+  if (get_tag() != kExternalBytesTag) {
+    throw_wrong_kind(get_tag(), kExternalBytesTag);
+  }
+  return get_external().load_contents().get_bytes();
+}
+
 const Array& Value::get_array() const {
+  if (get_tag() == kExternalArrayTag) [[unlikely]] {
+    return get_external().load_contents().get_array();
+  }
   return static_cast<ObjectBlock<Array>*>(get_payload<Block*>(kArrayTag))->contents;
 }
 
@@ -148,6 +181,9 @@ Value Value::from_record(Record record) {
 bool Value::operator==(const Value& other) const {
   if (get_kind() != other.get_kind()) {
     return false;
+  }
+  if (is_external() && other.is_external() && get_block() == other.get_block()) {
+    return true;
   }
   switch (get_kind()) {
     case Kind::kInteger:

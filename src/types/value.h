@@ -12,7 +12,9 @@
 namespace walshift::types {
 
 struct Array;
+class ExternalValue;
 struct Record;
+struct ValueReference;
 
 // An immutable, owning SQL value. A copy does not allocate and may be used on another thread.
 // A value has a representation but no SQL type; its column or expression supplies that.
@@ -58,6 +60,12 @@ class Value {
   static Value from_text(std::string_view text) { return from_bytes(text); }
   static Value from_array(std::vector<Value> elements, int32_t lower_bound = 1);
   static Value from_record(Record record);
+  static Value from_reference(const ValueReference& reference);
+
+  // An external string or array (types/external_value.h) behaves like any other, but the first
+  // get_bytes or get_array reads its contents, which can wait. Until then it retains a snapshot.
+  bool is_external() const { return get_tag() >= kExternalBytesTag; }
+  ExternalValue& get_external() const;
 
   Kind get_kind() const { return static_cast<Kind>(get_tag() & kKindMask); }
   bool is_null() const { return get_tag() == kNullTag; }
@@ -65,7 +73,7 @@ class Value {
   bool is_true() const { return !is_null() && get_bool(); }
 
   // Returns the size of the string or array that copies of this value share, or 0. An array's size
-  // omits its large elements.
+  // omits its large elements, and that of an external value is its stored size.
   size_t get_shared_size() const { return is_shared() ? static_cast<uint32_t>(data_.tail) : 0; }
 
   // Each accessor throws XX000 for another kind. Views and references are valid until this object
@@ -78,8 +86,10 @@ class Value {
     if ((get_tag() & (kKindMask | kSharedFlag)) == kInlineBytesTag) {
       return {reinterpret_cast<const char*>(&data_), size_t{get_tag()} >> kInlineSizeShift};
     }
-    return {reinterpret_cast<const char*>(get_payload<Block*>(kSharedBytesTag) + 1),
-            static_cast<uint32_t>(data_.tail)};
+    if (get_tag() != kSharedBytesTag) [[unlikely]] {
+      return load_external_bytes();
+    }
+    return {reinterpret_cast<const char*>(get_block() + 1), static_cast<uint32_t>(data_.tail)};
   }
   std::string_view get_text() const { return get_bytes(); }
   const Array& get_array() const;
@@ -94,6 +104,7 @@ class Value {
   static constexpr uint8_t kKindMask = 7;
   static constexpr int kInlineSizeShift = 3;
   static constexpr uint8_t kSharedFlag = 0x80;
+  static constexpr uint8_t kExternalFlag = 0x40;  // Only with kSharedFlag.
   enum Tag : uint8_t {
     kNullTag,
     kIntegerTag,
@@ -102,6 +113,8 @@ class Value {
     kSharedBytesTag = kInlineBytesTag | kSharedFlag,
     kArrayTag,
     kRecordTag,
+    kExternalBytesTag = kSharedBytesTag | kExternalFlag,
+    kExternalArrayTag,
   };
 
   // Not a std::variant, whose copies, moves and destructor are calls. The last byte is the tag, and
@@ -119,6 +132,7 @@ class Value {
   };
   template <typename Contents>
   struct ObjectBlock;
+  struct ExternalBlock;
 
   template <typename Payload>
   Value(Tag tag, Payload payload)
@@ -137,6 +151,7 @@ class Value {
   }
 
   [[noreturn]] static void throw_wrong_kind(Tag tag, Tag expected_tag);
+  [[gnu::cold]] std::string_view load_external_bytes() const;
   static void release_block(Block* block, Tag tag, size_t size) noexcept;
   void set_shared_size(size_t size);
 

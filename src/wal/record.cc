@@ -32,6 +32,8 @@ std::string_view get_record_type_name(RecordType type) {
       return "lean_transaction";
     case RecordType::kRichTransaction:
       return "rich_transaction";
+    case RecordType::kStatistics:
+      return "statistics";
     case RecordType::kSequence:
       return "sequence";
     case RecordType::kStatus:
@@ -40,6 +42,8 @@ std::string_view get_record_type_name(RecordType type) {
       return "membership";
     case RecordType::kClusterVersion:
       return "cluster_version";
+    case RecordType::kTime:
+      return "time";
     case RecordType::kSlot:
       return "slot";
     case RecordType::kLeanBegin:
@@ -62,6 +66,10 @@ void check_record_type(const Record& record) {
                 format_lsn(record.start_lsn), static_cast<int>(record.type))
         .with_hint(kNewerReleaseHint);
   }
+}
+
+uint64_t compute_record_checksum(const Record& record) {
+  return compute_checksum(record.payload, static_cast<uint64_t>(record.type));
 }
 
 RecordEncoder::RecordEncoder(RecordType type, std::string_view payload)
@@ -160,6 +168,16 @@ FormatVersion decode_cluster_version(std::string_view payload) {
         .with_hint(kNewerReleaseHint);
   }
   return version;
+}
+
+std::string encode_time(WallTime time) {
+  std::string payload;
+  ByteWriter(payload).write_fixed(time);
+  return payload;
+}
+
+WallTime decode_time(std::string_view payload) {
+  return ByteReader(payload).read_fixed<WallTime>();
 }
 
 std::string encode_status(bool is_on) { return std::string(1, is_on ? 1 : 0); }

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "common/clock.h"
 #include "common/format_version.h"
 #include "common/identifiers.h"
 
@@ -28,6 +29,8 @@ enum class RecordType : uint8_t {
 
   kMembership = 16,      // consensus/membership.h
   kClusterVersion = 17,  // The FormatVersion that later records may use, 4 bytes.
+  kTime = 18,            // From version 2: the primary's WallTime, 8 bytes.
+  kStatistics = 19,      // From version 2: those of one table (catalog/statistics.h).
 
   // A chunked transaction: a begin record, chunks, and a commit or abort record, interleaved with
   // other records. A term-start record aborts the open ones. A begin record has no payload; the
@@ -67,6 +70,9 @@ struct Record {
 // Throws 55000 unless this binary knows the type of `record`. Its checksum is valid, so it is not
 // corrupt, and a copy from a peer would not help.
 void check_record_type(const Record& record);
+
+// Returns a hash of the type and the payload, by which two logs compare a record.
+uint64_t compute_record_checksum(const Record& record);
 
 // Frames a payload, which must outlive it. The constructor does the hashing, so that it need not
 // happen under the lock that assigns the LSN.
@@ -115,6 +121,9 @@ Term decode_term_start(std::string_view payload);
 std::string encode_cluster_version(FormatVersion version);
 // Throws 55000 for a version above kNewestFormatVersion.
 FormatVersion decode_cluster_version(std::string_view payload);
+
+std::string encode_time(WallTime time);
+WallTime decode_time(std::string_view payload);
 
 std::string encode_status(bool is_on);
 // Returns true for an on record.

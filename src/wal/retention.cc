@@ -7,7 +7,7 @@
 namespace walshift::wal {
 
 RetentionHold::~RetentionHold() {
-  const std::lock_guard lock(registry_.mutex_);
+  const LockGuard lock(registry_.mutex_);
   std::erase(registry_.holds_, this);
 }
 
@@ -18,12 +18,12 @@ void RetentionHold::advance_to(Lsn lsn) {
 }
 
 std::unique_ptr<RetentionHold> RetentionRegistry::acquire_hold(std::string holder_name, Lsn lsn) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return lsn < oldest_lsn_ ? nullptr : add_hold_unlocked(std::move(holder_name), lsn);
 }
 
 std::unique_ptr<RetentionHold> RetentionRegistry::acquire_oldest_hold(std::string holder_name) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return add_hold_unlocked(std::move(holder_name), oldest_lsn_);
 }
 
@@ -35,7 +35,7 @@ std::unique_ptr<RetentionHold> RetentionRegistry::add_hold_unlocked(std::string 
 }
 
 bool RetentionRegistry::try_release_before(Lsn lsn) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (std::ranges::any_of(holds_, [&](const RetentionHold* hold) { return hold->lsn_ < lsn; })) {
     return false;
   }
@@ -44,12 +44,12 @@ bool RetentionRegistry::try_release_before(Lsn lsn) {
 }
 
 Lsn RetentionRegistry::get_oldest_lsn() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return oldest_lsn_;
 }
 
 std::string RetentionRegistry::describe_holds() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   std::vector<std::string> descriptions;
   for (const RetentionHold* hold : holds_) {
     descriptions.push_back(hold->holder_name_ + " from " + format_lsn(hold->lsn_));

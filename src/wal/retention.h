@@ -2,11 +2,11 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <string>
 #include <vector>
 
 #include "common/identifiers.h"
+#include "common/mutex.h"
 
 namespace walshift::wal {
 
@@ -59,11 +59,12 @@ class RetentionRegistry {
  private:
   friend class RetentionHold;
 
-  std::unique_ptr<RetentionHold> add_hold_unlocked(std::string holder_name, Lsn lsn);
+  std::unique_ptr<RetentionHold> add_hold_unlocked(std::string holder_name, Lsn lsn)
+      REQUIRES(mutex_);
 
-  mutable std::mutex mutex_;
-  Lsn oldest_lsn_;
-  std::vector<const RetentionHold*> holds_;
+  mutable Mutex mutex_;
+  Lsn oldest_lsn_ GUARDED_BY(mutex_);
+  std::vector<const RetentionHold*> holds_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::wal

@@ -43,7 +43,7 @@ void SegmentStore::try_start_segment() {
     return;
   }
   last_segment_ = std::move(segment);
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   start_lsns_.insert(end_lsn_);
 }
 
@@ -59,7 +59,7 @@ void SegmentStore::seal() {
 }
 
 void SegmentStore::truncate(Lsn end_lsn) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   WALSHIFT_CHECK(end_lsn >= *start_lsns_.begin());
   while (*start_lsns_.rbegin() > end_lsn) {
     Segment::remove(directory_, *start_lsns_.rbegin());
@@ -71,7 +71,7 @@ void SegmentStore::truncate(Lsn end_lsn) {
 }
 
 Batch SegmentStore::read_records(Lsn start_lsn, size_t max_size, size_t max_record_size) const {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   const auto next = start_lsns_.upper_bound(start_lsn);
   if (next == start_lsns_.begin()) {
     throw Error(sql_state::kUndefinedFile, "requested WAL at {} has already been removed",
@@ -100,8 +100,8 @@ Batch SegmentStore::read_records(Lsn start_lsn, size_t max_size, size_t max_reco
 }
 
 void SegmentStore::remove_unretained_segments(RetentionRegistry& retention) {
-  const std::lock_guard removal_lock(removal_mutex_);
-  std::unique_lock lock(mutex_);
+  const LockGuard removal_lock(removal_mutex_);
+  UniqueLock lock(mutex_);
   while (start_lsns_.size() > 1 && retention.try_release_before(*std::next(start_lsns_.begin()))) {
     const Lsn start_lsn = start_lsns_.extract(start_lsns_.begin()).value();
     lock.unlock();
@@ -117,7 +117,7 @@ Lsn SegmentStore::find_segment_end(Lsn lsn) const {
 }
 
 void SegmentStore::scan_segment(Lsn lsn, const std::function<void(const Record&)>& visit) const {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   if (const auto next = start_lsns_.upper_bound(lsn); next != start_lsns_.begin()) {
     const Lsn segment_lsn = *std::prev(next);
     lock.unlock();

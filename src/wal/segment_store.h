@@ -1,9 +1,9 @@
 #pragma once
 
-#include <mutex>
 #include <optional>
 #include <set>
 
+#include "common/mutex.h"
 #include "wal/retention.h"
 #include "wal/segment.h"
 
@@ -48,9 +48,9 @@ class SegmentStore {
   const Path directory_;
   const size_t segment_size_;
 
-  std::mutex removal_mutex_;  // Keeps removals in LSN order. Taken before mutex_.
-  mutable std::mutex mutex_;
-  std::set<Lsn> start_lsns_;  // Guarded by mutex_.
+  Mutex removal_mutex_;  // Keeps removals in LSN order. Taken before mutex_.
+  mutable Mutex mutex_;
+  std::set<Lsn> start_lsns_ GUARDED_BY(mutex_);
 
   std::optional<Segment> last_segment_;
   Lsn end_lsn_ = kInvalidLsn;

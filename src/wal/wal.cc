@@ -84,7 +84,7 @@ Wal::Wal(const WalOptions& options, const LogExtent& extent)
 
 Wal::~Wal() {
   {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     is_stopping_ = true;
     if (idle_flusher_) {
       idle_flusher_->unpark();
@@ -96,16 +96,25 @@ Wal::~Wal() {
 AppendResult Wal::begin_term(Term term) {
   const std::string payload = append_nonce(encode_term_start(term), cluster_version_);
   runtime::WakeupList wakeups;
+<<<<<<< HEAD
   const std::lock_guard lock(mutex_);
   update_history_unlocked(
       {.start_lsn = tail_->get_end_lsn(), .type = RecordType::kTermStart, .payload = payload});
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard lock(mutex_);
+  history_.add_term(term, tail_->get_end_lsn());
+=======
+  const LockGuard lock(mutex_);
+  history_.add_term(term, tail_->get_end_lsn());
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   open_term_ = term;
+  base_time_ = 0;
   lean_transactions_.begin_term();
   return append_unlocked(RecordEncoder(RecordType::kTermStart, payload), nullptr, wakeups);
 }
 
 void Wal::end_term() {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (std::exchange(open_term_, 0) != 0) {
     closed_term_end_lsn_ = tail_->get_end_lsn();
   }
@@ -122,7 +131,7 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
   auto block =
       payload.size() > kMaxLockedCopySize ? copy_to_block(payload, kRecordHeaderSize) : nullptr;
   runtime::WakeupList wakeups;
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (open_term_ == 0 || term != open_term_) {
     return {AppendStatus::kWrongTerm};
   }
@@ -145,6 +154,8 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
   }
   if (is_control_record(type)) [[unlikely]] {
     update_history_unlocked(record);
+  } else if (type == RecordType::kTime) [[unlikely]] {
+    base_time_ = decode_time(payload);
   }
   return append_unlocked(encoder, std::move(block), wakeups);
 }
@@ -169,12 +180,12 @@ void Wal::update_history_unlocked(const Record& record) {
 }
 
 bool Wal::is_barrier_complete() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return lean_transactions_.is_empty();
 }
 
 void Wal::set_barrier(bool is_raised) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   is_barrier_raised_ = is_raised;
 }
 
@@ -223,7 +234,7 @@ bool Wal::append_replicated(LogPosition previous, std::string_view records,
     return false;
   }
   runtime::WakeupList wakeups;
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (open_term_ != 0 || previous != get_position_unlocked(insert_watermark_)) {
     return false;
   }
@@ -244,9 +255,9 @@ bool Wal::append_replicated(LogPosition previous, std::string_view records,
 }
 
 void Wal::truncate(Lsn end_lsn) {
-  const std::lock_guard flush_lock(flush_mutex_);
+  const LockGuard flush_lock(flush_mutex_);
   {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     WALSHIFT_CHECK(open_term_ == 0 && end_lsn <= tail_->get_end_lsn());
     ++truncation_count_;
     tail_->truncate(end_lsn);
@@ -271,20 +282,30 @@ LogPosition Wal::get_position_unlocked(const runtime::Watermark& watermark) cons
 }
 
 LogPosition Wal::get_insert_position() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return get_position_unlocked(insert_watermark_);
 }
 
 LogPosition Wal::get_flush_position() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return get_position_unlocked(flush_watermark_);
 }
 
 Lsn Wal::permit_early_replay(Lsn commit_lsn) {
+<<<<<<< HEAD
   const std::lock_guard lock(mutex_);
   // A checkpoint that frees space must not depend on WAL that may have to wait for space. Once it
   // does wait, the flusher takes all freed space anyway, and only replay lets reads continue.
   if (!is_out_of_space() || is_flush_blocked_) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard lock(mutex_);
+  // A checkpoint that frees space must not depend on WAL that waits for space.
+  if (!is_space_exhausted_ && !is_disk_full_) {
+=======
+  const LockGuard lock(mutex_);
+  // A checkpoint that frees space must not depend on WAL that waits for space.
+  if (!is_space_exhausted_ && !is_disk_full_) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     early_replay_lsn_ =
         std::max(early_replay_lsn_.load(),
                  open_term_ != 0 ? commit_lsn : std::min(commit_lsn, closed_term_end_lsn_));
@@ -302,23 +323,23 @@ void Wal::wait_for_flush(Lsn end_lsn) const {
 }
 
 bool Wal::contains(LogPosition position) const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return position.lsn <= tail_->get_end_lsn() &&
          history_.get_term_at(position.lsn) == position.term;
 }
 
 Term Wal::get_term_at(Lsn end_lsn) const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return history_.get_term_at(end_lsn);
 }
 
 TermHistory Wal::get_term_history() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return history_;
 }
 
 FormatVersion Wal::get_cluster_version_at(Lsn end_lsn) const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return history_.get_cluster_version(end_lsn);
 }
 
@@ -340,7 +361,7 @@ Batch Wal::read_batch(Lsn start_lsn, Lsn limit_lsn, size_t max_size, size_t max_
 
 Batch Wal::fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size,
                        size_t max_record_size) const {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   limit_lsn = std::min(limit_lsn, tail_->get_end_lsn());
   if (start_lsn >= limit_lsn) {
     return {.start_lsn = start_lsn};
@@ -386,6 +407,10 @@ std::optional<Batch> Wal::read_batch_after(LogPosition previous, Lsn limit_lsn,
   return std::nullopt;
 }
 
+Batch Wal::read_stored_batch(Lsn start_lsn, size_t max_size) const {
+  return segments_->read_records(start_lsn, max_size);
+}
+
 bool Wal::is_inside_record(Lsn lsn) const {
   bool is_inside = false;
   visit_record_before(lsn, [&](const Record& record) { is_inside = lsn < record.end_lsn; });
@@ -393,7 +418,7 @@ bool Wal::is_inside_record(Lsn lsn) const {
 }
 
 void Wal::visit_record_before(Lsn lsn, const std::function<void(const Record&)>& visit) const {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   const std::optional<Batch> block = tail_->find_block(lsn - 1);
   lock.unlock();
   const auto filter_record = [&](const Record& record) {
@@ -420,7 +445,7 @@ Lsn Wal::find_segment_end(Lsn lsn) const { return segments_->find_segment_end(ls
 
 void Wal::run_flusher() {
   runtime::set_thread_name("wal-flush");
-  const auto has_pending_records = [&] {
+  const auto has_pending_records = [&]() REQUIRES(mutex_) {
     return tail_->get_end_lsn() > flush_watermark_.get_lsn();
   };
   runtime::Task& task = runtime::Task::get_current();
@@ -429,7 +454,7 @@ void Wal::run_flusher() {
   TimePoint next_sync_time;
   while (true) {
     std::this_thread::sleep_for(next_sync_time - get_monotonic_time());
-    std::unique_lock lock(mutex_);
+    UniqueLock lock(mutex_);
     const TimePoint deadline = is_sealed ? kNoDeadline : make_deadline(kSealDelay);
     while (!is_stopping_ && !has_pending_records() && get_monotonic_time() < deadline) {
       idle_flusher_ = task.shared_from_this();
@@ -443,7 +468,7 @@ void Wal::run_flusher() {
     }
     lock.unlock();
     try {
-      const std::lock_guard flush_lock(flush_mutex_);
+      const LockGuard flush_lock(flush_mutex_);
       const TimePoint start_time = get_monotonic_time();
       if (disk_wait_start_.load() == kNoDeadline) {  // A retry is not progress.
         disk_wait_start_ = start_time;
@@ -472,7 +497,7 @@ void Wal::run_flusher() {
 }
 
 void Wal::flush_pending_records() {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   const Lsn end_lsn = tail_->get_end_lsn();
   auto changed_history = history_ == saved_history_ ? std::nullopt : std::optional(history_);
   lock.unlock();

@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <thread>
 
 #include "common/file.h"
+#include "common/mutex.h"
 #include "runtime/wait.h"
 #include "wal/batch.h"
 #include "wal/inspection.h"
@@ -93,6 +93,14 @@ class Wal {
   bool is_barrier_complete() const;
   uint64_t get_barrier_rejection_count() const { return barrier_rejection_count_; }
 
+  // Whether lean commits record their time (transaction/record/commit_time.h).
+  void set_commit_times_needed(bool is_needed) { needs_commit_times_ = is_needed; }
+  bool needs_commit_times() const {
+    return needs_commit_times_ && cluster_version_ >= kFormatVersion2;
+  }
+  // The WallTime of the open term's last time record, or 0. For an AppendCondition.
+  const std::atomic<uint64_t>& get_base_time() const { return base_time_; }
+
   // The end of the last appended record, and of the last durable one.
   const runtime::Watermark& get_insert_watermark() const { return insert_watermark_; }
   const runtime::Watermark& get_flush_watermark() const { return flush_watermark_; }
@@ -138,6 +146,10 @@ class Wal {
   void set_space_exhausted(bool is_exhausted) { is_space_exhausted_ = is_exhausted; }
   bool is_out_of_space() const { return is_space_exhausted_ || is_disk_full_; }
 
+  // While this is set, the node receives no more WAL from its upstream.
+  void set_replication_paused(bool is_paused) { is_replication_paused_ = is_paused; }
+  bool is_replication_paused() const { return is_replication_paused_; }
+
   // Returns the records from `start_lsn` up to `limit_lsn` or the end of the log, flushed or not:
   // at most `max_size` bytes, but at least one record if there is any. Both LSNs are record
   // boundaries. WAL that has left memory is read through the I/O pool. Throws 58P01 if it was
@@ -149,6 +161,10 @@ class Wal {
   // Like read_batch, for WAL that may be uncommitted. Returns nullopt if the log does not contain
   // `previous`, or was truncated during the call.
   std::optional<Batch> read_batch_after(LogPosition previous, Lsn limit_lsn, size_t max_size) const;
+
+  // Like read_batch, for flushed records, but always reads the files, and does not record
+  // corruption (common/corruption.h). Blocks on the disk.
+  Batch read_stored_batch(Lsn start_lsn, size_t max_size) const;
 
   // Returns whether a readable record starts before `lsn` and ends after it. A read from there
   // would look like corruption, so check an LSN that a peer has sent. May block on the disk.
@@ -169,39 +185,44 @@ class Wal {
  private:
   Wal(const WalOptions& options, const LogExtent& extent);
 
-  void truncate_files(Lsn end_lsn);
-  LogPosition get_position_unlocked(const runtime::Watermark& watermark) const;
+  void truncate_files(Lsn end_lsn) REQUIRES(flush_mutex_);
+  LogPosition get_position_unlocked(const runtime::Watermark& watermark) const REQUIRES(mutex_);
   // `block`, unless null, already has the payload at its offset in the record.
   AppendResult append_unlocked(const RecordEncoder& encoder, std::shared_ptr<char[]> block,
-                               runtime::WakeupList& wakeups);
+                               runtime::WakeupList& wakeups) REQUIRES(mutex_);
   // Adds to history_ what it keeps of `record`, which is about to be appended.
-  void update_history_unlocked(const Record& record);
-  void publish_insertion_unlocked(runtime::WakeupList& wakeups);
+  void update_history_unlocked(const Record& record) REQUIRES(mutex_);
+  void publish_insertion_unlocked(runtime::WakeupList& wakeups) REQUIRES(mutex_);
   Batch fetch_batch(Lsn start_lsn, Lsn limit_lsn, size_t disk_read_size,
                     size_t max_record_size = SIZE_MAX) const;
   void run_flusher();
-  void flush_pending_records();
+  void flush_pending_records() REQUIRES(flush_mutex_);
 
   const Path directory_;
 
   // Held while the files are written or truncated. Lock order: flush_mutex_, then mutex_.
-  std::mutex flush_mutex_;
+  Mutex flush_mutex_;
   const std::unique_ptr<SegmentStore> segments_;
-  TermHistory saved_history_;
-  SyncMarker sync_marker_;
+  TermHistory saved_history_ GUARDED_BY(flush_mutex_);
+  SyncMarker sync_marker_ GUARDED_BY(flush_mutex_);
 
   mutable AdaptiveMutex mutex_;
-  std::shared_ptr<runtime::Task> idle_flusher_;  // Set while the flusher waits for work.
-  const std::unique_ptr<TailCache> tail_;
-  TermHistory history_;
-  Term open_term_ = 0;
-  Lsn closed_term_end_lsn_ = kInvalidLsn;  // Where the previous open_term_ ended.
-  bool is_barrier_raised_ = false;
-  OpenTransactions lean_transactions_;  // Of open_term_.
-  bool is_stopping_ = false;
+  // Set while the flusher waits for work.
+  std::shared_ptr<runtime::Task> idle_flusher_ GUARDED_BY(mutex_);
+  const std::unique_ptr<TailCache> tail_ PT_GUARDED_BY(mutex_);
+  TermHistory history_ GUARDED_BY(mutex_);
+  Term open_term_ GUARDED_BY(mutex_) = 0;
+  // Where the previous open_term_ ended.
+  Lsn closed_term_end_lsn_ GUARDED_BY(mutex_) = kInvalidLsn;
+  bool is_barrier_raised_ GUARDED_BY(mutex_) = false;
+  OpenTransactions lean_transactions_ GUARDED_BY(mutex_);  // Of open_term_.
+  bool is_stopping_ GUARDED_BY(mutex_) = false;
 
   std::atomic<FormatVersion> cluster_version_ = kFormatVersion1;  // The last one in history_.
   std::atomic<bool> log_logical_info_ = false;
+  std::atomic<bool> needs_commit_times_ = false;
+  std::atomic<bool> is_replication_paused_ = false;
+  std::atomic<uint64_t> base_time_ = 0;  // Written under mutex_.
   std::atomic<bool> is_disk_full_ = false;
   std::atomic<bool> is_flush_blocked_ = false;  // The last write failed for lack of space.
   std::atomic<bool> is_marker_sync_enabled_ = false;

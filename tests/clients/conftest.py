@@ -8,7 +8,7 @@ import psycopg
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 SCHEMA = """
     CREATE TABLE orders (order_id bigint PRIMARY KEY, address text, revision integer DEFAULT 0);

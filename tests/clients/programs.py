@@ -4,9 +4,10 @@ import os
 from pathlib import Path
 
 DIRECTORY = Path(__file__).parent
+CLASS_PATH = ":".join(f"/usr/share/java/{name}.jar"
+                      for name in ("postgresql", "HikariCP", "slf4j-api", "slf4j-nop"))
 # The last two options shorten the start of a short-lived JVM.
-JAVA_COMMAND = ["java", "--class-path=/usr/share/java/postgresql.jar", "-XX:TieredStopAtLevel=1",
-                "-XX:+UseSerialGC"]
+JAVA_COMMAND = ["java", f"--class-path={CLASS_PATH}", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
 
 
 def make_url(node):

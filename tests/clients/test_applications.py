@@ -11,7 +11,7 @@ import pytest
 from psycopg.types.enum import EnumInfo, register_enum
 from psycopg.types.json import Jsonb
 
-from bench.system import run_command
+from harness.system import run_command
 from tests.clients.programs import (DIRECTORY, JAVA_COMMAND, make_environment, make_jdbc_url,
                                     make_url)
 

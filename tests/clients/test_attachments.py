@@ -6,7 +6,7 @@ from contextlib import ExitStack, closing
 
 import psycopg2.extras
 
-from bench.server import parse_lsn
+from harness.server import parse_lsn
 
 ATTACHMENT_COUNT = 100
 

@@ -6,8 +6,8 @@ from contextlib import closing
 import psycopg2.extras
 import pytest
 
-from bench.server import parse_lsn
-from bench.system import run_command, wait_until
+from harness.server import parse_lsn
+from harness.system import run_command, wait_until
 from tests.clients.programs import DIRECTORY, JAVA_COMMAND, make_environment, make_jdbc_url
 
 SLOT_NAME = "consumer"

@@ -7,8 +7,8 @@ import sys
 
 import pytest
 
-from bench.cluster import REPOSITORY
-from bench.system import run_command, wait_until
+from harness.cluster import REPOSITORY
+from harness.system import run_command, wait_until
 from tests.clients.programs import DIRECTORY, JAVA_COMMAND, make_environment, make_jdbc_url
 
 JAVA_TEMPLATE = """

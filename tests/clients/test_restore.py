@@ -2,7 +2,7 @@
 
 import pytest
 
-from bench.system import run_command
+from harness.system import run_command
 from tests.clients.programs import DIRECTORY
 
 QUERIES = [

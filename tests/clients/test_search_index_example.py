@@ -5,8 +5,8 @@ import subprocess
 import sys
 from contextlib import closing, contextmanager
 
-from bench.cluster import REPOSITORY
-from bench.system import wait_until
+from harness.cluster import REPOSITORY
+from harness.system import wait_until
 
 
 @contextmanager

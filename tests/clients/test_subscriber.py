@@ -2,7 +2,7 @@
 
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 
 def read_tables(server):

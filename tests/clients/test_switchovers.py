@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
-from bench.gateway import start_gateway
+from harness.gateway import start_gateway
 from tests.clients.programs import DIRECTORY, JAVA_COMMAND, make_jdbc_url, make_url
 
 SETUP = """

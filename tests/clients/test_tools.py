@@ -6,9 +6,9 @@ import subprocess
 import pytest
 from psycopg.conninfo import make_conninfo
 
-from bench.postgres import UNPRIVILEGED_USER
-from bench.server import Server
-from bench.system import run_command, wait_until
+from harness.postgres import UNPRIVILEGED_USER
+from harness.server import Server
+from harness.system import run_command, wait_until
 
 READ_BALANCES = """
     SELECT (SELECT sum(abalance) FROM pgbench_accounts),

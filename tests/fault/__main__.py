@@ -5,9 +5,9 @@ import functools
 import os
 from pathlib import Path
 
-from bench.cluster import RELEASE_BINARY
-from bench.postgres import DEBIAN_BINARY_DIRECTORY
-from bench.program import add_count_option, add_subcommand, run_program
+from harness.cluster import RELEASE_BINARY
+from harness.postgres import DEBIAN_BINARY_DIRECTORY
+from harness.program import add_count_option, add_subcommand, run_program
 from tests.fault import maintenance, scenarios, soak, upgrade
 from tests.fault.faults import EXPLICIT_FAULT_NAMES, FAULT_NAMES
 from tests.fault.network import enter_private_namespaces

@@ -9,8 +9,8 @@ import itertools
 import math
 import statistics
 
-from bench.checker import Violation
-from bench.program import print_progress
+from harness.checker import Violation
+from harness.program import print_progress
 from tests.fault.history import SUCCESS, Creation, Fault, Stream, Transfer
 
 CASCADING_NODE = 3
@@ -35,14 +35,14 @@ def check_surviving_streams(history, order_commits):
 
 
 def check_standby_delays(history, order_commits):
-    transfers = {each.id: each for each in history.select(Transfer)}
+    transfers = {transfer.id: transfer for transfer in history.select(Transfer)}
     commits = order_commits + [
-        (each.end_time, each.start_time) for each in transfers.values()]
-    home_nodes = {each.slot: each.node for each in history.select(Creation)}
+        (transfer.end_time, transfer.start_time) for transfer in transfers.values()]
+    home_nodes = {creation.slot: creation.node for creation in history.select(Creation)}
     deliveries = collections.defaultdict(list)
     for stream in history.select(Stream):
-        deliveries[stream.node] += [(each.time, transfers[each.transfer_id].commit_time)
-                                    for each in stream.deliveries
+        deliveries[stream.node] += [(delivery.time, transfers[delivery.transfer_id].commit_time)
+                                    for delivery in stream.deliveries
                                     if stream.node == home_nodes[stream.slot]]
     misses = []
     for fault in history.select(Fault):
@@ -87,8 +87,8 @@ def compute_recovery_time(commit_times, fault):
 
 def check_write_gaps(history, order_commits):
     order_times = [end_time for end_time, _ in order_commits]
-    all_times = sorted(order_times + [each.end_time
-                                      for each in history.select(Transfer, SUCCESS)])
+    all_times = sorted(order_times + [transfer.end_time
+                                      for transfer in history.select(Transfer, SUCCESS)])
     measures = {
         "write gap, ms": lambda fault: 1000 * compute_write_gap(all_times, fault),
         "write gap of the reconnecting sessions, ms":

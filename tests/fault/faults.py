@@ -15,9 +15,9 @@ import time
 
 import psycopg
 
-from bench.checker import Violation
-from bench.program import print_progress
-from bench.system import pause_process, wait_until
+from harness.checker import Violation
+from harness.program import print_progress
+from harness.system import pause_process, wait_until
 from tests.fault import membership, network
 from tests.fault.table_clients import compute_digests, format_padding_update
 from tests.fault.testbed import MIB, kill_nodes, wait_for_roles
@@ -79,8 +79,8 @@ def cut_link(trial, targets):
     return network.drop_packets(itertools.permutations(targets))
 
 
-def silence_machine(trial, targets):
-    return network.silence_node(targets[0])
+def isolate_machine(trial, targets):
+    return network.drop_node_packets(targets[0])
 
 
 def degrade_network(trial, targets, **ranges):
@@ -202,7 +202,7 @@ def roll_back_quorum(trial, targets):
     [node] = targets
     primary, *standbys = wait_for_roles(trial.nodes)
     absent_node = trial.random.choice(standbys) if node is primary else primary
-    lagging_nodes = [each for each in standbys if each not in (node, absent_node)]
+    lagging_nodes = [standby for standby in standbys if standby not in (node, absent_node)]
     copy = copy_directory(trial, node)
     with contextlib.ExitStack() as stack:
         with choose_outage(trial, lagging_nodes):
@@ -262,7 +262,7 @@ def fail_wal_writes(trial, targets):
     [node] = targets
     term = node.get_status()["term"]
     primary, *standbys = wait_for_roles(trial.nodes)
-    other = trial.random.choice([each for each in standbys if each is not node])
+    other = trial.random.choice([standby for standby in standbys if standby is not node])
     with node.faults.fail_calls("written_errno", errno.ENOSPC, ".wal"):
         with partition_nodes(trial, targets):
             if node is not primary:
@@ -408,7 +408,7 @@ FAULTS = {
     "outgoing_partition": (bind(partition_nodes, is_incoming=False), [*ROLES, "two"]),
     "incoming_partition": (bind(partition_nodes, is_outgoing=False), ROLES),
     "cut_link": (cut_link, ["two"]),
-    "silence": (silence_machine, ROLES),
+    "silence": (isolate_machine, ROLES),
     "loss": (bind(degrade_network, loss_rate=(0.02, 0.3)), ALL_TARGETS),
     "delay": (bind(degrade_network, max_delay=(0.02, 0.8)), ALL_TARGETS),
     "duplication": (bind(degrade_network, duplication_rate=(0.1, 1), max_delay=(0, 0.01)),

@@ -10,12 +10,21 @@ import json
 import os
 import re
 import threading
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+<<<<<<< HEAD
 from datetime import datetime
 from time import monotonic
 from typing import NamedTuple
+||||||| f3cb858 (Restore the tree of 0.2.0)
+from typing import NamedTuple
+=======
+from pathlib import Path
+from typing import NamedTuple, TypeVar
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 ACCOUNT_COUNT = 16
+NO_TRANSFER_ID = -1
 SUCCESS, ERROR, UNKNOWN = "success", "error", "unknown"
 
 
@@ -39,12 +48,12 @@ class Delivery(NamedTuple):
 
     time: float
     end_lsn: int
-    accounts: list
-    transfers: list
+    accounts: list[Account]
+    transfers: list[list[int]]
 
     @property
-    def transfer_id(self):
-        return self.transfers[0][0] if self.transfers else None
+    def transfer_id(self) -> int:
+        return self.transfers[0][0] if self.transfers else NO_TRANSFER_ID
 
 
 class DatasetDelivery(NamedTuple):
@@ -66,11 +75,17 @@ class Operation:
     message: str | None = None
     # Whether the session had been told, before start_time, that its node is the primary.
     is_on_primary: bool = False
+<<<<<<< HEAD
     # How long the session had been idle at start_time. An error can date from that time.
     idle_seconds: float = 0
     accounts: list = field(default_factory=list)
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    accounts: list = field(default_factory=list)
+=======
+    accounts: list[Account] = field(default_factory=list)
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
-    def __post_init__(self):
+    def __post_init__(self) -> None:
         self.accounts = [Account(*row) for row in self.accounts]
 
 
@@ -82,14 +97,22 @@ class Transfer(Operation):
     source: int
     target: int
     amount: int
+<<<<<<< HEAD
     is_repeatable_read: bool = False
     # When COMMIT was sent, or None if it was not.
     commit_time: float | None = None
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    # When COMMIT was sent, or None if it was not.
+    commit_time: float | None = None
+=======
+    # When COMMIT was sent, or 0 if it was not.
+    commit_time: float = 0
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
-    def get_balance_changes(self):
+    def get_balance_changes(self) -> dict[int, int]:
         return {self.source: -self.amount, self.target: self.amount}
 
-    def get_row(self):
+    def get_row(self) -> list[int]:
         return [self.id, self.source, self.target, self.amount]
 
 
@@ -124,16 +147,16 @@ class Stream(Operation):
     confirmed_lsn: int = 0
     is_inside_transaction: bool = False
     publication_names: str = "history"
-    deliveries: list = field(default_factory=list, repr=False)
-    dataset_deliveries: list = field(default_factory=list, repr=False)
+    deliveries: list[Delivery] = field(default_factory=list, repr=False)
+    dataset_deliveries: list[DatasetDelivery] = field(default_factory=list, repr=False)
 
-    def __post_init__(self):
-        self.dataset_deliveries = [DatasetDelivery(*each) for each in self.dataset_deliveries]
+    def __post_init__(self) -> None:
+        self.dataset_deliveries = [DatasetDelivery(*fields) for fields in self.dataset_deliveries]
         self.deliveries = [Delivery(time, lsn, [Account(*row) for row in accounts], transfers)
                            for time, lsn, accounts, transfers in self.deliveries]
 
-    def is_slot_invalidated(self):
-        return self.sqlstate == "55000" and "invalidated" in self.message
+    def is_slot_invalidated(self) -> bool:
+        return self.sqlstate == "55000" and "invalidated" in (self.message or "")
 
 
 @dataclass(kw_only=True)
@@ -145,7 +168,7 @@ class Drop(Operation):
 class Listing(Operation):
     """The names of the valid slots in pg_replication_slots."""
 
-    slots: list = field(default_factory=list)
+    slots: list[str] = field(default_factory=list)
 
 
 @dataclass(kw_only=True)
@@ -160,9 +183,9 @@ class LevelCheck(Operation):
 class FinalState(Operation):
     """A node's data after all clients have stopped. `digests` covers each table."""
 
-    transfers: list = field(default_factory=list, repr=False)
-    digests: dict = field(default_factory=dict)
-    slots: list = field(default_factory=list)
+    transfers: list[list[int]] = field(default_factory=list, repr=False)
+    digests: dict[str, str] = field(default_factory=dict)
+    slots: list[str] = field(default_factory=list)
     level: str = "replica"
 
 
@@ -172,11 +195,11 @@ class DatasetChange(Operation):
 
     dataset: str
     id: int
-    version: int | None = None
+    version: int = 0  # 0 until the transaction has locked the version row.
     sequence_value: int | None = None
     xid: int | None = None
-    # When COMMIT was sent, or None if it was not.
-    commit_time: float | None = None
+    # When COMMIT was sent, or 0 if it was not.
+    commit_time: float = 0
 
 
 @dataclass(kw_only=True)
@@ -185,7 +208,7 @@ class DatasetRead(Operation):
 
     dataset: str
     version: int = 0
-    digests: list = field(default_factory=list)
+    digests: list[str] = field(default_factory=list)
     # The slot that exported the snapshot.
     slot: str | None = None
     is_final: bool = False
@@ -195,7 +218,7 @@ class DatasetRead(Operation):
 class DatasetCommits(Operation):
     """A node's (id, dataset, version) rows after all clients have stopped, in version order."""
 
-    rows: list = field(default_factory=list, repr=False)
+    rows: list[tuple[int, str, int]] = field(default_factory=list, repr=False)
 
 
 @dataclass(kw_only=True)
@@ -212,7 +235,7 @@ class RacingInsert(Operation):
 class MemberList(Operation):
     """The (id, name, state) rows of walshift_members."""
 
-    members: list = field(default_factory=list)
+    members: list[tuple[int, str, str]] = field(default_factory=list)
     next_id: int = 0
     is_final: bool = False
 
@@ -222,7 +245,7 @@ class Fault(Operation):
     """Lasts until the cluster has recovered from it."""
 
     name: str
-    nodes: list
+    nodes: list[int]
     is_disk_replaced: bool = False
     is_disk_filled: bool = False
     # The nodes that had no damaged file at start_time.
@@ -236,16 +259,19 @@ class LeadershipChange(Operation):
     """A node may have lost its primary. On a loaded machine, that needs no injected fault."""
 
 
-OPERATION_TYPES = {each.__name__: each for each in Operation.__subclasses__()}
+OperationT = TypeVar("OperationT", bound=Operation)
+OPERATION_TYPES = {operation_type.__name__: operation_type
+                   for operation_type in Operation.__subclasses__()}
 
 
 class HistoryWriter:
     """Thread-safe. Each process needs its own."""
 
-    def __init__(self, directory):
+    def __init__(self, directory: Path) -> None:
         self._file = (directory / f"history-{os.getpid()}.jsonl").open("a", buffering=1)
         self._lock = threading.Lock()
 
+<<<<<<< HEAD
     def append_leadership_changes(self, log):
         clock_offset = datetime.now().timestamp() - monotonic()
         for timestamp in re.findall(r"(?m)^(\S+Z) \w+: term \d+: primary is ", log):
@@ -253,35 +279,41 @@ class HistoryWriter:
             self.append(LeadershipChange(start_time=log_time, end_time=log_time))
 
     def append(self, operation):
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    def append(self, operation):
+=======
+    def append(self, operation: Operation) -> None:
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
         line = json.dumps({"type": type(operation).__name__, **vars(operation)}) + "\n"
         with self._lock:
             self._file.write(line)
 
 
 class History:
-    def __init__(self, operations):
+    def __init__(self, operations: Iterable[Operation]) -> None:
         self.operations = sorted(operations, key=lambda operation: operation.start_time)
 
-    def select(self, operation_type, outcome=None):
+    def select(self, operation_type: type[OperationT],
+               outcome: str | None = None) -> list[OperationT]:
         """Returns the matching operations in the order of their start."""
-        return [each for each in self.operations
-                if type(each) is operation_type and outcome in (None, each.outcome)]
+        return [operation for operation in self.operations
+                if isinstance(operation, operation_type) and outcome in (None, operation.outcome)]
 
 
 class RunningMaximum:
     """The greatest value up to each time, of (time, value) pairs."""
 
-    def __init__(self, pairs):
+    def __init__(self, pairs: Iterable[tuple[float, int]]) -> None:
         pairs = sorted(pairs)
         self._times = [time for time, _ in pairs]
         self._maximums = list(itertools.accumulate((value for _, value in pairs), max, initial=0))
 
-    def get_before(self, time):
+    def get_before(self, time: float) -> int:
         return self._maximums[bisect.bisect_left(self._times, time)]
 
 
-def load_history(directory):
-    operations = []
+def load_history(directory: Path) -> History:
+    operations: list[Operation] = []
     for path in directory.glob("history-*.jsonl"):
         with path.open() as lines:
             operations += (OPERATION_TYPES[fields.pop("type")](**fields)

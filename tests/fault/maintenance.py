@@ -6,10 +6,10 @@ import time
 
 from psycopg2.extensions import make_dsn
 
-from bench.cluster import start_walshift
-from bench.program import print_progress
-from bench.system import wait_until
-from bench.workload import load_schema
+from harness.cluster import start_walshift
+from harness.program import print_progress
+from harness.system import wait_until
+from harness.workload import load_schema
 from tests.fault.availability import compute_write_gap, report_misses
 from tests.fault.history import SUCCESS, Fault, Transfer, load_history
 from tests.fault.order_load import PARCEL_COUNT, OrderLoad
@@ -74,12 +74,12 @@ def run_operations(cluster, dsns, options, operations):
 def print_write_gaps(history, order_commits):
     """Returns the write gap of each operation in milliseconds, by name."""
     order_times = [end_time for end_time, _ in order_commits]
-    commit_times = sorted(order_times + [each.end_time
-                                         for each in history.select(Transfer, SUCCESS)])
+    commit_times = sorted(order_times + [transfer.end_time
+                                         for transfer in history.select(Transfer, SUCCESS)])
     gaps_ms = {}
     for fault in history.select(Fault):
         seconds = fault.end_time - fault.start_time
-        order_count = sum(fault.start_time < each < fault.end_time for each in order_times)
+        order_count = sum(fault.start_time < times < fault.end_time for times in order_times)
         gap_ms = gaps_ms[fault.name] = 1000 * compute_write_gap(commit_times, fault)
         order_gap_ms = 1000 * compute_write_gap(order_times, fault) if order_count else 0
         print_progress(f"{fault.name}: {seconds:.1f} s at {order_count / seconds:.0f} "

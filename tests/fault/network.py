@@ -13,7 +13,7 @@ import sys
 import time
 from pathlib import Path
 
-from bench.system import run_command
+from harness.system import run_command
 
 ROUTER_ADDRESS = "192.0.2.254"
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
@@ -78,7 +78,7 @@ def drop_packets(links):
 
 
 @contextlib.contextmanager
-def silence_node(node):
+def drop_node_packets(node):
     """Drops all packets to and from `node`, those of clients too, without notifying a sender."""
     def set_neighbors(action, suffix=""):
         run_ip_commands([f"neighbor {action} {ROUTER_ADDRESS} dev eth0 {suffix}"], node.name)

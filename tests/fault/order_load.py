@@ -9,8 +9,8 @@ import time
 
 from psycopg2.extensions import make_dsn, parse_dsn
 
-from bench.system import wait_until
-from bench.workload import MIX_WEIGHTS, SQL_DIRECTORY
+from harness.system import wait_until
+from harness.workload import MIX_WEIGHTS, SQL_DIRECTORY
 
 PARCEL_COUNT = 50_000
 RECONNECT_INTERVAL = 0.05

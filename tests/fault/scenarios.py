@@ -7,10 +7,10 @@ import random
 import select
 import time
 
-from bench.checker import Violation
-from bench.program import print_progress
-from bench.server import Server
-from bench.workload import load_schema
+from harness.checker import Violation
+from harness.program import print_progress
+from harness.server import Server
+from harness.workload import load_schema
 from tests.fault.availability import (CASCADING_NODE, MAX_WRITE_GAPS, check_standby_delays,
                                       check_surviving_streams, check_write_gaps)
 from tests.fault.faults import FAULT_NAMES, ROLES

@@ -48,7 +48,7 @@ class Session:
         return self.execute(statement, *parameters)[0][0]
 
     def is_on_primary(self):
-        """Stays true once it is, because a deposed primary must end its SQL sessions."""
+        """Stays true once it is, because a deposed primary must move or end its SQL sessions."""
         self._is_on_primary = self._is_on_primary or not self.fetch_value(
             "SELECT pg_is_in_recovery()")
         return self._is_on_primary

@@ -10,9 +10,9 @@ from concurrent import futures
 
 import psycopg2.errors
 
-from bench.checker import Violation
-from bench.checker.parsers import COMMIT_MESSAGE, parse_change, parse_relation
-from bench.server import parse_lsn
+from harness.checker import Violation
+from harness.checker.parsers import COMMIT_MESSAGE, parse_change, parse_relation
+from harness.server import parse_lsn
 from tests.fault.history import ERROR, SUCCESS, Creation, Delivery, Drop, LevelCheck, Stream
 from tests.fault.session import RETRY_INTERVAL, Session, ignore_database_errors
 from tests.fault.table_clients import get_transfer_time, list_slots
@@ -194,8 +194,8 @@ class PollingConsumer(Consumer):
 
     def _stream_changes(self, node, is_finished):
         with ignore_database_errors(), contextlib.ExitStack() as stack:
-            sessions = [stack.enter_context(Session(self._workload, each))
-                        for each in (node, self._choose_node())]
+            sessions = [stack.enter_context(Session(self._workload, server))
+                        for server in (node, self._choose_node())]
             for session in random.choices(sessions, k=POLLS_PER_CONNECTION):
                 self._poll_changes(session)
         time.sleep(RETRY_INTERVAL)

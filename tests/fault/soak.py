@@ -11,9 +11,9 @@ import random
 import shutil
 import time
 
-from bench.checker import Violation
-from bench.program import print_progress
-from bench.system import create_directory, wait_until
+from harness.checker import Violation
+from harness.program import print_progress
+from harness.system import create_directory, wait_until
 from tests.fault.faults import DISK_FILLING_KINDS, FAULT_NAMES
 from tests.fault.soak_resources import IDLE, UNDER_LOAD, ResourceMonitor
 from tests.fault.testbed import MIB, start_nodes, wait_for_roles

@@ -7,9 +7,9 @@ import os
 import statistics
 from pathlib import Path
 
-from bench.checker import Violation
-from bench.program import print_progress
-from bench.system import read_anonymous_memory_kib
+from harness.checker import Violation
+from harness.program import print_progress
+from harness.system import read_anonymous_memory_kib
 from tests.fault.testbed import MIB
 
 # By how much the median may grow from the second third of the samples to the last third.

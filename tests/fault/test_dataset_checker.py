@@ -6,7 +6,7 @@ import functools
 
 import pytest
 
-from bench.system import run_command
+from harness.system import run_command
 from tests.fault.datasets import DATASETS, clients, large_transactions, schema_changes
 from tests.fault.datasets.checker import DatasetChecker, check_datasets
 from tests.fault.datasets.model import Model, Step
@@ -88,8 +88,8 @@ def test_correct_history_passes():
 ])
 def test_violation_is_detected(guarantee, description, operations):
     violations = find_violations(*operations)
-    assert any(each.guarantee == guarantee and description in each.description
-               for each in violations), violations
+    assert any(violation.guarantee == guarantee and description in violation.description
+               for violation in violations), violations
 
 
 def test_digests_cover_values_columns_and_the_order_of_changes():
@@ -142,7 +142,8 @@ build_primary_list = functools.partial(build_member_list, 9, is_on_primary=True)
 ])
 def test_member_lists_are_checked(description, lists):
     violations = list(check_member_lists(History(lists)))
-    assert [description in each.description for each in violations] == [True] * bool(description)
+    assert [description in violation.description
+            for violation in violations] == [True] * bool(description)
 
 
 def test_workload_spills_and_reads_indexes_with_default_settings(node, walshift_binary):
@@ -152,7 +153,7 @@ def test_workload_spills_and_reads_indexes_with_default_settings(node, walshift_
         for step in [large_transactions.plan_upsert(range(large_transactions.LARGE_ROW_COUNT), 1),
                      *schema_changes.plan_change(2, 1), *schema_changes.plan_change(5, 1)]:
             connection.execute(step.statement)
-        for _, query in (each for dataset in DATASETS.values() for each in dataset.QUERIES):
+        for _, query in (query for dataset in DATASETS.values() for query in dataset.QUERIES):
             plan = str(connection.execute("EXPLAIN " + query).fetchall())
             assert ("Index Cond" in plan) == query.endswith(">= 0"), plan
     assert "lean_begin" in run_command(walshift_binary, "wal", "dump", node.directory).stdout

@@ -8,7 +8,7 @@ import sys
 
 import pytest
 
-from bench.cluster import REPOSITORY
+from harness.cluster import REPOSITORY
 
 # `./run test` builds it.
 PREVIOUS_RELEASE_BINARY = REPOSITORY / "build/previous_release/build/release/walshift"

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 
-from bench.checker import Violation
+from harness.checker import Violation
 from tests.fault.soak_resources import IDLE, MIN_SAMPLE_COUNT, ResourceMonitor, is_flat
 
 NOISE = random.Random(0).choices(range(5), k=60)

@@ -6,10 +6,10 @@ import mmap
 import re
 import subprocess
 
-from bench.checker import Violation
-from bench.cluster import Cluster, Node as LocalNode
-from bench.server import Server, parse_lsn
-from bench.system import run_command, wait_until
+from harness.checker import Violation
+from harness.cluster import Cluster, Node as LocalNode
+from harness.server import Server, parse_lsn
+from harness.system import run_command, wait_until
 from tests.fault.network import create_namespace
 from tests.http_client import HttpClient
 
@@ -49,7 +49,7 @@ class ProcessFaults(ctypes.Structure):
 
 
 class Node(Server):
-    """Runs the `local_node` of a bench.cluster.Cluster in its own namespace and on its own disk."""
+    """Runs the `local_node` of a Cluster in its own namespace and on its own disk."""
 
     def __init__(self, index, local_node):
         self.index = index
@@ -169,10 +169,11 @@ def wait_for_roles(nodes):
         for node in nodes:
             node.check_process()
             statuses[node] = node.get_status()
-        if sorted(each["role"] for each in statuses.values()) != ["primary"] + ["standby"] * 3:
+        roles = sorted(status["role"] for status in statuses.values())
+        if roles != ["primary"] + ["standby"] * 3:
             return None
         primary = next(node for node in nodes if statuses[node]["role"] == "primary")
-        upstreams = [each["upstream"] for each in statuses.values()]
+        upstreams = [node_status["upstream"] for node_status in statuses.values()]
         return sorted(nodes, key=lambda node: (
             node is not primary, statuses[node]["upstream"] != primary.name,
             node.name in upstreams))

@@ -5,11 +5,11 @@ import contextlib
 import random
 import time
 
-from bench.checker import Violation
-from bench.gateway import Gateway, get_client_address
-from bench.program import print_progress
-from bench.system import create_directory, run_command, wait_until
-from bench.workload import load_schema
+from harness.checker import Violation
+from harness.gateway import Gateway, get_client_address
+from harness.program import print_progress
+from harness.system import create_directory, run_command, wait_until
+from harness.workload import load_schema
 from tests.fault.checker import count_operations, find_violations
 from tests.fault.faults import (DISK_FILLING_KINDS, DISK_REPLACING_KINDS, FAULTS, RESTARTING_KINDS,
                                 ROLES)

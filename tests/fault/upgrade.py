@@ -3,10 +3,12 @@
 import shutil
 import subprocess
 
-from bench.checker import Violation
-from bench.cluster import start_walshift
-from bench.program import print_progress
-from bench.system import run_command, wait_until
+import psycopg
+
+from harness.checker import Violation
+from harness.cluster import start_walshift
+from harness.program import print_progress
+from harness.system import run_command, wait_until
 from tests.fault.maintenance import print_write_gaps, run_operations
 from tests.fault.trial import check_history
 
@@ -39,6 +41,8 @@ class Upgrade:
 
     def promote_upgraded_node(self):
         self._cluster.switch_primary(self._node)
+        if self._try_reservation() != (self._old_version >= 2):
+            raise Violation(f"wrong support for reservable columns in version {self._old_version}")
 
     def reseed_from_new_node(self):
         """A seed comes from the standby with the lowest id."""
@@ -60,6 +64,8 @@ class Upgrade:
         new_version = self._node.get_status()["supported_version"]
         wait_until(lambda: self._get_cluster_versions() == {new_version},
                    f"cluster version {new_version} on all nodes")
+        if not self._try_reservation():
+            raise Violation("reservable columns are refused after the upgrade")
         print_progress(f"The cluster version went from {self._old_version} to {new_version}.")
 
     def try_old_binary(self):
@@ -72,6 +78,15 @@ class Upgrade:
     def kill_all_nodes(self):
         self._cluster.kill()
         self._cluster.start()
+
+    def _try_reservation(self):
+        try:
+            self._cluster.get_primary().execute(
+                "BEGIN; CREATE TABLE counters (total int);"
+                "ALTER TABLE counters ALTER total SET (reservable); ROLLBACK")
+        except psycopg.errors.ObjectNotInPrerequisiteState:
+            return False
+        return True
 
     def _check_old_binary_is_refused(self, version):
         directory = self._node.directory
@@ -96,8 +111,8 @@ class Upgrade:
 
     def _reseed_node(self, node, binary):
         def remove_first_segment():
-            for each in self._cluster.nodes:
-                each.execute("CHECKPOINT")
+            for member in self._cluster.nodes:
+                member.execute("CHECKPOINT")
             return all(entry["oldest_lsn"] != FIRST_LSN
                        for entry in self._cluster.get_status().values())
 

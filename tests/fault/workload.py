@@ -7,9 +7,9 @@ import random
 import time
 from concurrent import futures
 
-from bench.checker import Violation
-from bench.server import parse_lsn
-from bench.system import wait_until
+from harness.checker import Violation
+from harness.server import parse_lsn
+from harness.system import wait_until
 from tests.fault import member_lists, slot_clients, table_clients
 from tests.fault.datasets import clients as dataset_clients
 from tests.fault.datasets.consumer import DatasetConsumer

@@ -10,10 +10,10 @@ import random
 import traceback
 from pathlib import Path
 
-from bench.cluster import RELEASE_BINARY
-from bench.postgres import DEBIAN_BINARY_DIRECTORY
-from bench.program import add_count_option, add_subcommand, run_program
-from bench.system import wait_until
+from harness.cluster import RELEASE_BINARY
+from harness.postgres import DEBIAN_BINARY_DIRECTORY
+from harness.program import add_count_option, add_subcommand, run_program
+from harness.system import wait_until
 from tests.fleet import scenarios
 from tests.fleet.clusters import list_clusters
 from tests.fleet.report import RESULT_FILE_NAME, print_report

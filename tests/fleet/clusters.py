@@ -5,8 +5,8 @@ import re
 from concurrent import futures
 from pathlib import Path
 
-from bench.server import Server
-from bench.system import run_command
+from harness.server import Server
+from harness.system import run_command
 from tests.http_client import HttpClient
 
 HTTP_TIMEOUT = 3

@@ -9,7 +9,7 @@ import threading
 import time
 from concurrent import futures
 
-from bench.checker import Violation
+from harness.checker import Violation
 from tests.fault.session import Session
 from tests.fault.slot_clients import Consumer, check_level, slot_names
 from tests.fault.table_clients import list_slots

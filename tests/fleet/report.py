@@ -3,8 +3,8 @@
 import collections
 import json
 
-from bench.checker import Violation
-from bench.workload import compute_percentile
+from harness.checker import Violation
+from harness.workload import compute_percentile
 
 RESULT_FILE_NAME = "result.json"
 PERCENTILES = {"min": 1e-9, "median": 50, "p90": 90, "p99": 99, "max": 100}

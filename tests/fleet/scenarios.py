@@ -7,11 +7,11 @@ import random
 import time
 from concurrent import futures
 
-from bench.checker import Violation
-from bench.program import print_progress
-from bench.server import Server
-from bench.system import wait_until
-from bench.workload import compute_percentile, load_schema
+from harness.checker import Violation
+from harness.program import print_progress
+from harness.server import Server
+from harness.system import wait_until
+from harness.workload import compute_percentile, load_schema
 from tests.fault.availability import compute_throughput, compute_write_gap
 from tests.fault.checker import count_operations
 from tests.fault.history import SUCCESS, Creation, Fault, LeadershipChange, Transfer, load_history
@@ -165,11 +165,11 @@ def run_drill(cluster, directory, options):
     history = load_history(directory)
     order_commits = order_load.read_commits(includes_queueing=False)
     commit_times = sorted([end for end, _ in order_commits]
-                          + [each.end_time for each in history.select(Transfer, SUCCESS)])
+                          + [transfer.end_time for transfer in history.select(Transfer, SUCCESS)])
     figures = count_operations(history)
     figures["offered orders/s"] = rate
-    figures.update(f"Creation error {each.sqlstate}" for each in history.select(Creation)
-                   if each.sqlstate)
+    figures.update(f"Creation error {creation.sqlstate}" for creation in history.select(Creation)
+                   if creation.sqlstate)
     for phase in drill.phases:
         figures.update(compute_phase_figures(phase, order_commits, commit_times))
     try:

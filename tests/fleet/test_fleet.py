@@ -2,8 +2,8 @@
 
 import sys
 
-from bench.cluster import REPOSITORY
-from bench.system import run_command
+from harness.cluster import REPOSITORY
+from harness.system import run_command
 
 
 def test_drill_passes_in_each_cluster(walshift_binary, tmp_path, base_port):

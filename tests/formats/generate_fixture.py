@@ -8,8 +8,16 @@ import json
 import tarfile
 from pathlib import Path
 
-from bench.cluster import Cluster
-from bench.system import create_directory, reserve_ports, wait_until
+<<<<<<< HEAD
+from harness.cluster import Cluster
+from harness.system import create_directory, reserve_ports, wait_until
+||||||| f3cb858 (Restore the tree of 0.2.0)
+from harness.cluster import Cluster
+from harness.system import create_directory, reserve_ports
+=======
+from harness.cluster import Cluster
+from harness.system import create_directory, reserve_ports
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 SETTINGS = {"transaction_spill_threshold": "64kB"}  # The bulk insert commits in chunks.
 SAMPLE_VALUES = {

@@ -2,8 +2,8 @@
 
 import shutil
 
-from bench.cluster import Cluster
-from bench.system import run_command, wait_until
+from harness.cluster import Cluster
+from harness.system import run_command, wait_until
 from tests.integration.test_backup import format_create_command
 
 

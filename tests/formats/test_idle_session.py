@@ -9,8 +9,8 @@ import shutil
 import sys
 from pathlib import Path
 
-from bench.cluster import REPOSITORY, Cluster, Node
-from bench.system import run_command, wait_until
+from harness.cluster import REPOSITORY, Cluster, Node
+from harness.system import run_command, wait_until
 from tests.known_issues.support import UNSHARE, launch_node
 
 

@@ -6,7 +6,7 @@ interval_conflict.sql and interval_sums.sql. 0.2.0 has migrated the second.
 
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.formats.test_formats import restore_archive
 from tests.formats.test_unicode_migration import get_problem, has_unicode_rules
 from tests.integration.slot_support import SUCCESS, capture_sql_state, hold_injection_point

@@ -7,7 +7,7 @@ It wrote old_keys.tar.xz from old_keys.sql, and 0.2.0 migrated that to migrated_
 import psycopg
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.formats.test_formats import restore_archive
 from tests.integration.slot_support import capture_sql_state, hold_injection_point
 
@@ -217,3 +217,9 @@ def test_changes_during_the_migration_are_not_missed(old_node, event):
     assert not old_node.execute("SELECT 1 FROM pg_class WHERE relname ~ '^pg_unicode'")
     if event == "ddl":
         assert find_by_index(old_node, "late_names", "initcap(name) = 'Łódź'") == [3]
+
+
+def test_generated_column_cannot_store_results_of_the_old_rules(old_node):
+    statement = "ALTER TABLE names ADD folded text GENERATED ALWAYS AS (lower(name)) STORED"
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="Unicode"):
+        old_node.execute(statement)

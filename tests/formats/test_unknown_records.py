@@ -5,7 +5,7 @@ import struct
 import psycopg
 import pytest
 
-from bench.system import run_command
+from harness.system import run_command
 from tests.formats.test_formats import compute_checksum
 
 RECORD_HEADER = struct.Struct("<IIB")

@@ -16,6 +16,7 @@
 #include "server/relay/session_state.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
+#include "server/subscription/service.h"
 #include "sql/access/privileges.h"
 #include "sql/system/system_catalog.h"
 #include "tests/fuzz/target.h"
@@ -127,14 +128,16 @@ class Server {
   sql::Engine engine_;
   DurationHistogram commit_durations_;
   runtime::EventLoop relay_loop_{"relay"};
-  server::RelayService relay_{settings_.get_configuration(), node_, sessions_, relay_loop_};
+  server::RelayService relay_{settings_, node_, sessions_, relay_loop_};
+  server::SubscriptionService subscriptions_{node_, settings_};
   const server::ServerContext context_{settings_.get_configuration(),
                                        node_,
                                        engine_,
                                        sessions_,
                                        settings_,
                                        commit_durations_,
-                                       relay_};
+                                       relay_,
+                                       subscriptions_};
   Oid user_oid_ = sql::kInitialRoleOid;
 };
 

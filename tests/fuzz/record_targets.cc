@@ -52,6 +52,9 @@ void parse_payload(const wal::Record& record) {
     case RecordType::kClusterVersion:
       wal::decode_cluster_version(record.payload);
       break;
+    case RecordType::kTime:
+      wal::decode_time(record.payload);
+      break;
     case RecordType::kSlot:
       slot::describe_command(slot::decode_command(record.payload));
       break;

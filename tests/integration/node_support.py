@@ -3,7 +3,7 @@
 import re
 import socket
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 
 def open_socket(node):

@@ -1,8 +1,10 @@
+AlterDefaultPrivilegesStmt: ALTER DEFAULT PRIVILEGES FOR ROLE keeper GRANT SELECT ON TABLES TO guest
 AlterEnumStmt: ALTER TYPE shop.state ADD VALUE 'paid'
 AlterOwnerStmt: ALTER SCHEMA shop OWNER TO guest
 AlterOwnerStmt: ALTER PUBLICATION changes OWNER TO guest
 AlterOwnerStmt: ALTER TYPE shop.state OWNER TO guest
 AlterPublicationStmt: ALTER PUBLICATION changes SET (publish = 'insert')
+AlterRoleSetStmt: ALTER ROLE keeper SET search_path = public
 AlterRoleStmt: ALTER ROLE guest SUPERUSER
 AlterRoleStmt: ALTER ROLE guest REPLICATION PASSWORD 'other'
 AlterRoleStmt: ALTER ROLE keeper PASSWORD 'other'
@@ -10,6 +12,7 @@ AlterSeqStmt: ALTER SEQUENCE shop.orders_id_seq RESTART
 AlterSystemStmt: ALTER SYSTEM SET lock_timeout = 1
 AlterSystemStmt: ALTER SYSTEM RESET lock_timeout
 AlterSystemStmt: ALTER SYSTEM RESET ALL
+AlterSubscriptionStmt: ALTER SUBSCRIPTION feed DISABLE
 AlterTableStmt: ALTER TABLE shop.orders ADD extra int
 AlterTableStmt: ALTER TABLE shop.orders OWNER TO guest
 AlterTableStmt: ALTER VIEW shop.summary OWNER TO guest
@@ -27,12 +30,14 @@ CopyStmt: COPY shop.orders TO STDOUT
 CopyStmt: COPY (TABLE shop.orders) TO STDOUT
 CopyStmt: COPY shop.orders FROM STDIN
 CreateEnumStmt: CREATE TYPE shop.created AS ENUM ('a')
+CreateExtensionStmt: CREATE EXTENSION pgcrypto
 CreatePublicationStmt: CREATE PUBLICATION created
 CreateRoleStmt: CREATE ROLE created
 CreateSchemaStmt: CREATE SCHEMA created
 CreateSeqStmt: CREATE SEQUENCE created
 CreateStmt: CREATE TABLE created (id int)
 CreateStmt: CREATE TABLE shop.created (id int)
+CreateSubscriptionStmt: CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = false)
 CreateTableAsStmt: CREATE TABLE created AS SELECT 1
 DeclareCursorStmt: DECLARE orders CURSOR FOR TABLE shop.orders; FETCH orders
 DeleteStmt: DELETE FROM shop.orders
@@ -45,6 +50,7 @@ DropStmt: DROP PUBLICATION changes
 DropStmt: DROP VIEW shop.summary
 DropStmt: DROP INDEX CONCURRENTLY shop.by_note
 DropStmt: DROP TYPE shop.state
+DropSubscriptionStmt: DROP SUBSCRIPTION feed
 ExecuteStmt: PREPARE query AS TABLE shop.orders; EXECUTE query
 ExplainStmt: EXPLAIN TABLE shop.orders
 ExplainStmt: EXPLAIN ANALYZE DELETE FROM shop.orders
@@ -70,8 +76,10 @@ SelectStmt: SELECT current_setting('ssl_key_file'), current_setting('data_direct
 SelectStmt: SELECT nextval('shop.orders_id_seq')
 SelectStmt: SELECT currval('shop.orders_id_seq')
 SelectStmt: SELECT setval('shop.orders_id_seq', 1)
+SelectStmt: WITH removed AS (DELETE FROM shop.orders) SELECT 1
 SelectStmt: SELECT pg_promote()
 SelectStmt: SELECT pg_reload_conf()
+SelectStmt: SELECT pg_ls_waldir()
 SelectStmt: SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE usename = 'keeper'
 SelectStmt: SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'keeper'
 SelectStmt: SELECT pg_create_logical_replication_slot('feed', 'pgoutput')

@@ -10,7 +10,7 @@ import threading
 
 from test_wire_protocol import RESPONSE_TIMEOUT_SECONDS, encode_query, read_responses
 
-from bench.gateway import get_client_address
+from harness.gateway import get_client_address
 
 
 class LinkProxy:

@@ -12,7 +12,7 @@ import psycopg2
 import pytest
 from psycopg2.extras import LogicalReplicationConnection
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 USE_FULL_COUNTS = "WALSHIFT_FULL_COUNTS" in os.environ
 SUCCESS = "00000"

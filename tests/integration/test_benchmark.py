@@ -5,10 +5,10 @@ import sys
 
 import pytest
 
-from bench.cluster import REPOSITORY, start_walshift
 from bench.criteria import CRITERIA, POSTGRES, WALSHIFT, evaluate_criteria
-from bench.program import MISSED_TARGET_STATUS
-from bench.system import run_command
+from harness.cluster import REPOSITORY, start_walshift
+from harness.program import MISSED_TARGET_STATUS
+from harness.system import run_command
 
 
 @pytest.fixture
@@ -30,12 +30,12 @@ def test_missed_target_fails_the_run(run_benchmark):
     assert re.search("share of rate .* MISSED", output)
 
 
-@pytest.mark.parametrize("target", [f"T{number}" for number in range(1, 10)])
+@pytest.mark.parametrize("target", [f"T{number}" for number in (*range(1, 10), 15)])
 def test_judges_each_criterion(run_benchmark, target):
     verdicts = run_benchmark("bench", "--no-postgres", "--targets", target, "--equal-rate=500",
                              "--consumers=2", "--max-sessions=20").partition("This machine")[2]
     for criterion in CRITERIA:
-        if criterion.measurement.startswith(target):
+        if criterion.measurement.split()[0] == target:
             assert re.search(f"\n {re.escape(criterion.label)} .*(met|MISSED|not measured)\n",
                              verdicts)
 
@@ -74,6 +74,12 @@ def test_endurance_run_records_latency_and_resources(run_benchmark, tmp_path, sc
     output = run_benchmark("bench.endurance", scenario, "--seconds=4", "--cycles=2")
     assert "node4: memory" in output and "checked acknowledged commits" in output
     assert "p99.9" in (tmp_path / f"endurance-{scenario}.svg").read_text()
+
+
+def test_measures_orders_beside_an_outbox_and_a_report(run_benchmark):
+    output = run_benchmark("bench.side_loads", "--repeats=1", "--job-rate=100")
+    assert output.count("checked acknowledged commits") == 2
+    assert re.search("\n share of job rate .*(met|MISSED)", output) and "mean report" in output
 
 
 @pytest.mark.parametrize("rates, verdict", [

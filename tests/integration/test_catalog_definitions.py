@@ -113,9 +113,9 @@ def generate_expressions(kinds, count):
 @pytest.fixture(scope="module")
 def sessions(shared_node, postgres):
     with shared_node.connect() as session, postgres.connect() as reference:
-        for each in session, reference:
-            each.prepare_threshold = None
-            each.execute(f"{SCHEMA}; SET TimeZone = 'Asia/Tokyo'")
+        for connection in session, reference:
+            connection.prepare_threshold = None
+            connection.execute(f"{SCHEMA}; SET TimeZone = 'Asia/Tokyo'")
         yield session, reference
 
 
@@ -140,7 +140,8 @@ def test_defaults(sessions):
         f"{type_name} DEFAULT {literal}{cast}" for type_name, texts in LITERALS.items()
         for literal in ["NULL", *(f"'{text}'" for text in texts)]
         for cast in ["", f"::{type_name}"]]
-    check_definitions(sessions, (f"CREATE TABLE t (a {each})" for each in definitions), """
+    check_definitions(sessions, (f"CREATE TABLE t (a {definition})"
+                                 for definition in definitions), """
         SELECT column_default, pg_get_expr(adbin, adrelid), pg_get_expr(adbin, adrelid, true),
                atthasdef, format_type(atttypid, atttypmod), atttypid::regtype::text, data_type,
                udt_name, character_maximum_length, numeric_precision, numeric_precision_radix

@@ -1,27 +1,29 @@
 """The checker accepts a run on stock PostgreSQL, and rejects each corruption of that run."""
 
-import copy
 import dataclasses
 import re
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
-from bench.checker import Violation
-from bench.checker.history import UNACKNOWLEDGED, History
-from bench.checker.streams import check_streams, check_transactions, read_transactions
-from bench.checker.tables import check_tables
-from bench.consumer import PLUGINS
-from bench.experiment import Experiment
-from bench.postgres import start_postgres
-from bench.system import CommandError
-from bench.workload import HOLD, RELEASE
+from harness.checker import Violation
+from harness.checker.deliveries import DELIVERY, convert_transactions, read_transactions
+from harness.checker.history import REQUEST, UNACKNOWLEDGED, replay_runs
+from harness.checker.holds import compute_hold_bounds, find_certain_effects
+from harness.checker.streams import check_deliveries, check_order, check_streams
+from harness.checker.tables import check_final_tables
+from harness.consumer import PLUGINS
+from harness.experiment import Experiment
+from harness.postgres import start_postgres
+from harness.system import CommandError
+from harness.workload import HOLD, RELEASE, SCRIPTS
 
 FIRST_TABLES = ["orders", "parcels", "delivery_holds"]
 
 
 @pytest.fixture(scope="module")
-def recording(postgres_binary_directory):
+def recording(postgres_binary_directory, tmp_path_factory):
     """Slots that exist for only the middle of the traffic, like short-lived consumers."""
     with (start_postgres(postgres_binary_directory, settings={"fsync": "off"}) as cluster,
           Experiment(cluster, parcel_count=5000) as experiment):
@@ -35,8 +37,12 @@ def recording(postgres_binary_directory):
         run_traffic()
         experiment.detach_consumers(*consumers)
         run_traffic()
-        yield SimpleNamespace(history=experiment.build_history(), tables=experiment.fetch_tables(),
-                              streams={each.stream.plugin: each.stream for each in consumers})
+        requests = replay_runs(experiment.runs)
+        tables = check_final_tables(cluster.nodes, tmp_path_factory.mktemp("recording") / "tables",
+                                    requests, experiment.parcel_count)
+        yield SimpleNamespace(requests=requests, tables=tables,
+                              streams={consumer.stream.plugin: consumer.stream
+                                       for consumer in consumers})
 
 
 @pytest.fixture(params=PLUGINS)
@@ -57,16 +63,22 @@ def find_indexes(transactions, table, count=10):
     return indexes[::max(1, len(indexes) // count)]
 
 
+def check_transactions(recording, streams):
+    check_deliveries([(stream, [convert_transactions(transactions)])
+                      for stream, transactions in streams], recording.requests, recording.tables)
+
+
 def assert_rejected(recording, stream, transactions, message=None):
     with pytest.raises(Violation, match=message):
-        check_transactions([(stream, transactions)], recording.history, recording.tables)
+        check_transactions(recording, [(stream, transactions)])
 
 
 def check_files(recording, stream, directory, *contents):
     paths = [directory / str(index) for index in range(len(contents))]
     for path, content in zip(paths, contents):
         path.write_bytes(content)
-    check_streams([dataclasses.replace(stream, paths=paths)], recording.history, recording.tables)
+    check_streams([dataclasses.replace(stream, paths=paths)], recording.requests, recording.tables,
+                  relations=[])
 
 
 def alter_value(row, index):
@@ -81,8 +93,7 @@ def alter_value(row, index):
 
 
 def test_accepts_correct_run(recording):
-    check_tables(recording.tables, recording.history)
-    assert check_streams(recording.streams.values(), recording.history, recording.tables) > 800
+    assert check_streams(recording.streams.values(), recording.requests, recording.tables, []) > 800
 
 
 @pytest.mark.parametrize("table", [*FIRST_TABLES, "stream_markers"])
@@ -110,8 +121,7 @@ def test_rejects_swap_of_adjacent_transactions(recording, stream, transactions):
         swapped = list(transactions)
         swapped[index], swapped[index + 1] = swapped[index + 1], swapped[index]
         with pytest.raises(Violation):
-            check_transactions([*references, (stream, swapped)], recording.history,
-                               recording.tables)
+            check_transactions(recording, [*references, (stream, swapped)])
 
 
 @pytest.mark.parametrize("change_index", range(3))
@@ -134,6 +144,18 @@ def test_rejects_any_altered_value(recording, stream, transactions, table):
                 transactions[index] = original._replace(changes=tuple(changes))
                 assert_rejected(recording, stream, transactions)
         transactions[index] = original
+
+
+def test_rejects_timestamp_between_equal_requests():
+    requests = np.array([(0, 7, 1, 0, 10, 11), (0, 7, 1, 0, 20, UNACKNOWLEDGED),
+                         (0, 8, 1, 0, 14, 16)], REQUEST)
+    deliveries, stream = np.zeros(2, DELIVERY), SimpleNamespace(max_wall_offset=0)
+    deliveries["key"], deliveries["increment"], deliveries["now"] = 7, 1, [10.5, 30]
+    check_order(stream, deliveries, requests)
+    for timestamp in 5, 15:
+        deliveries["now"][0] = timestamp
+        with pytest.raises(Violation, match="outside the transaction's duration"):
+            check_order(stream, deliveries, requests)
 
 
 def test_rejects_transaction_before_slot_start(recording):
@@ -169,19 +191,6 @@ def test_rejects_gap_after_disconnect(recording, tmp_path):
                     content[content.index(b"BEGIN", offset):])
 
 
-@pytest.mark.parametrize("table", [*FIRST_TABLES, "order_lines", "inventory"])
-def test_rejects_lost_or_altered_row(recording, table):
-    tables = copy.deepcopy(recording.tables)
-    key = min(tables[table].keys() - recording.history.get_keys(RELEASE))
-    row = tables[table].pop(key)
-    with pytest.raises(Violation):
-        check_tables(tables, recording.history)
-    for column_index in range(1, min(len(row), 4)):
-        tables[table][key] = alter_value(row, column_index)
-        with pytest.raises(Violation):
-            check_tables(tables, recording.history)
-
-
 @pytest.mark.parametrize("holds, releases, expected_bounds, is_delete_certain", [
     ([(1, 2)], [(3, 4)], (0, 0), True),
     ([(1, 4)], [(2, 3)], (0, 1), False),
@@ -190,12 +199,12 @@ def test_rejects_lost_or_altered_row(recording, table):
     ([(1, 2), (5, UNACKNOWLEDGED)], [(3, 4)], (0, 1), True),
 ])
 def test_infers_outcome_of_holds_and_releases(holds, releases, expected_bounds, is_delete_certain):
-    requests = [((script, 7, 1, 0), interval)
-                for script, intervals in ((HOLD, holds), (RELEASE, releases))
-                for interval in intervals]
-    history = History(requests)
-    assert history.get_counter_bounds(HOLD, 7, (10, 11)) == expected_bounds
-    assert history.has_certain_effect(requests[-1]) == is_delete_certain
+    requests = np.array([(SCRIPTS.index(script), key, 1, 0, *interval) for key in (6, 8, 7)
+                         for script, intervals in ((HOLD, holds), (RELEASE, releases))
+                         for interval in intervals], REQUEST)
+    minimums, maximums = compute_hold_bounds(requests, (10, 11))
+    assert (minimums[7], maximums[7]) == expected_bounds
+    assert find_certain_effects(requests)[-1] == is_delete_certain
 
 
 def test_serialization_failures_are_reported_and_count_as_aborted(postgres_binary_directory):

@@ -9,8 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg2
 import pytest
 
-from bench.server import format_lsn, parse_lsn
-from bench.system import wait_until
+from harness.server import format_lsn, parse_lsn
+from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, SUCCESS, USE_FULL_COUNTS, both_scopes,
                                             capture_sql_state, connect_with_scope, create_slot,
                                             get_slot_column, hold_injection_point, open_cursor,
@@ -69,7 +69,7 @@ def hold_commits(node, statements, point="chunked_commit_before_commit"):
     """Yields the futures of the SQLSTATEs, once each statement has chunks in the WAL."""
     with (ThreadPoolExecutor(len(statements)) as executor,
           hold_injection_point(node, point) as wait_for_hits):
-        futures = [executor.submit(capture_sql_state, node, each) for each in statements]
+        futures = [executor.submit(capture_sql_state, node, statement) for statement in statements]
         wait_for_hits(len(statements))
         yield futures
 

@@ -8,8 +8,8 @@ import subprocess
 
 import pytest
 
-from bench.server import Server
-from bench.system import run_command, wait_until
+from harness.server import Server
+from harness.system import run_command, wait_until
 
 
 @pytest.fixture

@@ -9,11 +9,11 @@ import sys
 import numpy as np
 import pytest
 
-from bench.checker import Violation
-from bench.cluster import REPOSITORY
-from bench.experiment import Experiment
-from bench.system import wait_until
-from bench.workload import ClientOptions
+from harness.checker import Violation
+from harness.cluster import REPOSITORY
+from harness.experiment import Experiment
+from harness.system import wait_until
+from harness.workload import ClientOptions
 from tests.fault.testbed import ProcessFaults
 
 
@@ -43,7 +43,7 @@ def test_failed_check_keeps_the_requests_and_the_slot_intervals(start_cluster, t
             entries = experiment.start_traffic(4, 1, 500).wait_for_exit()
             experiment.drain_consumers(consumer)
             consumer.stream.creation_interval = consumer.stream.end_interval
-            experiment.check_results_in_bulk()
+            experiment.check_results()
     [directory] = tmp_path.glob("walshift-clients-*")
     evidence = json.loads((directory / "evidence.json").read_text())
     assert "no client sent" in evidence["error"] and len(evidence["wall_offsets"]) == 1

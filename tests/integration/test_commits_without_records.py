@@ -5,7 +5,7 @@ import contextlib
 import psycopg
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 SQLSTATE = psycopg.pq.DiagnosticField.SQLSTATE
 

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import SUCCESS, capture_sql_state, hold_injection_point
 
 ROW_COUNT = 5000
@@ -124,6 +124,7 @@ def test_deadlock_of_two_column_additions_is_detected(node):
     with node.connect() as first, node.connect() as second, ThreadPoolExecutor(2) as executor:
         for connection in first, second:
             connection.execute("BEGIN; SELECT 1 FROM items LIMIT 1")
-        states = executor.map(lambda each: capture_sql_state(each, "ALTER TABLE items ADD x int"),
+        states = executor.map(lambda connection: capture_sql_state(connection,
+                                                                   "ALTER TABLE items ADD x int"),
                               [first, second])
         assert sorted(states) == [SUCCESS, "40P01"]

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 ACCOUNT_COUNT = 8
 WRITER_COUNT = 6

@@ -8,7 +8,7 @@ from bench.memory import MIB, read_peak_memory
 from bench.stalled_consumers import (FunctionConsumer, StreamConsumer, create_documents_table,
                                      insert_documents, insert_end_marker, open_consumers,
                                      read_to_end_marker)
-from bench.system import wait_until
+from harness.system import wait_until
 
 BUDGET = 128 * MIB
 CONSUMER_COUNT = 16

@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
-from bench.server import parse_lsn
-from bench.system import CommandError, wait_until
+from harness.server import parse_lsn
+from harness.system import CommandError, wait_until
 from tests.integration.node_support import flip_bit
 
 ROW_COUNT = 40
@@ -164,7 +164,7 @@ def test_single_node_detects_older_wal_that_covers_its_checkpoint(node, tmp_path
     damage_path(node.directory, "wal", "older", tmp_path / "older")
     with pytest.raises(CommandError):
         node.start()
-    assert [each["code"] for each in node.get_status()["problems"]] == ["outdated_disk"]
+    assert [problem["code"] for problem in node.get_status()["problems"]] == ["outdated_disk"]
 
 
 def test_single_node_needs_no_wal_before_its_checkpoint(node, tmp_path):
@@ -179,6 +179,8 @@ def test_quarantine_keeps_commits_that_a_forced_primary_lacks(start_cluster, pat
     cluster = start_cluster(3)
     node = cluster.get_primary()
     survivor, lost_node = cluster.get_standbys()
+    for member in cluster.nodes:  # The survivor must have each member's join record.
+        member.execute("CHECKPOINT")
     insert_rows(cluster, EXPECTED_ROWS[:10])
     survivor.kill()
     insert_rows(cluster, EXPECTED_ROWS[10:])

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from bench.system import run_command, wait_until
+from harness.system import run_command, wait_until
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import (CREATE_TABLE, PEEK_CHANGES, SUCCESS, capture_sql_state,
                                             create_slot, insert_items)

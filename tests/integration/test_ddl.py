@@ -15,7 +15,7 @@ CATALOG_QUERIES = [
     "SELECT relname, relkind FROM pg_class WHERE relnamespace = 'public'::regnamespace ORDER BY 1",
     "SELECT indexdef FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1",
     """SELECT conname, contype, conkey FROM pg_constraint
-       WHERE connamespace = 'public'::regnamespace AND contype <> 'c' ORDER BY 1""",
+       WHERE connamespace = 'public'::regnamespace AND contype NOT IN ('c', 'n') ORDER BY 1""",
     """SELECT table_name, column_name, ordinal_position, data_type, is_nullable, is_identity,
               character_maximum_length, numeric_precision, column_default IS NULL
        FROM information_schema.columns WHERE table_schema = 'public' ORDER BY 1, 3""",
@@ -47,7 +47,9 @@ def test_outcomes_equal_postgres(connection, postgres, name):
     "CREATE TABLE child (a int UNIQUE DEFERRABLE)",
     "CREATE TABLE child (a int, UNIQUE (a) INITIALLY DEFERRED)",
     "CREATE TABLE child (a int, EXCLUDE (a WITH =))",
-    "CREATE TABLE child (a int GENERATED ALWAYS AS (1) STORED)",
+    "CREATE EXTENSION pgcrypto; SELECT gen_salt('bf')",
+    "CREATE EXTENSION pgcrypto; CREATE VIEW child AS SELECT gen_random_bytes(1);"
+    " DROP EXTENSION pgcrypto CASCADE",
     'CREATE TABLE child (a text COLLATE "en_US")',
     "CREATE TABLE child (LIKE parent)",
     "CREATE TABLE child () INHERITS (parent)",
@@ -73,7 +75,7 @@ def test_unsupported_clause_is_refused(connection, statement):
     ("LISTEN", "{} channel"),
     ("PARTITION BY", "CREATE TABLE child (a int) {} RANGE (a)"),
     ("RENAME VALUE", "ALTER TYPE t {} 'a' TO 'b'"),
-    ("SERIALIZABLE", "BEGIN ISOLATION LEVEL {}"),
+    ("SERIALIZABLE", "BEGIN ISOLATION LEVEL {}; CREATE TABLE t ()"),
     ("PREPARE TRANSACTION", "BEGIN; {} 'x'"),
     ("COMMIT PREPARED", "{} 'x'"),
 ])

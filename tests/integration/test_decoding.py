@@ -6,7 +6,7 @@ import re
 
 import pytest
 
-from bench.postgres import DEBIAN_BINARY_DIRECTORY, start_postgres
+from harness.postgres import DEBIAN_BINARY_DIRECTORY, start_postgres
 
 LITERALS = {
     "int2": ["-32768", "7"],

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.fault.testbed import ProcessFaults
 
 HUNG_DELAY_MS = 10**9
@@ -100,7 +100,7 @@ def test_no_file_passes_the_local_wal(start_with_faults):
     table_paths = set(primary.directory.glob("store/*.sst"))
     faults.write_delay_ms = HUNG_DELAY_MS
     with primary.connect() as connection:
-        for _ in range(30):  # Fills one memtable of 2 MiB.
+        for _ in range(60):  # Fills one memtable of 4 MiB.
             connection.execute("INSERT INTO items (data) SELECT repeat('x', 1000) "
                                "FROM generate_series(1, 100)")
     with ThreadPoolExecutor() as executor:
@@ -115,7 +115,7 @@ def test_no_file_passes_the_local_wal(start_with_faults):
     cluster.start()
     cluster.wait_for_recovery()
     cluster.wait_for_replay()
-    assert primary.fetch_value("SELECT count(*) FROM items") == 3000
+    assert primary.fetch_value("SELECT count(*) FROM items") == 6000
     assert primary.execute("SELECT slot_name FROM pg_replication_slots") == [("shared_slot",)]
     assert "corrupt" not in primary.read_log()
 

@@ -13,8 +13,8 @@ import psycopg
 import pytest
 from relay_support import LinkProxy
 
-from bench.server import parse_lsn
-from bench.system import wait_until
+from harness.server import parse_lsn
+from harness.system import wait_until
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import create_slot
 from tests.integration.test_history_loss import restore_backup

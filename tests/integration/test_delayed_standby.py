@@ -10,7 +10,7 @@ from collections import deque
 
 import psycopg
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 ROW_MARKER = "delayed row"
 STREAM_DELAY_SECONDS = 0.15  # Exceeds the heartbeat interval.

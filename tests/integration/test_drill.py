@@ -8,17 +8,17 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from bench.checker import Violation
-from bench.checker.arrays import has_script
-from bench.checker.bulk_streams import DELIVERY, join_connections
-from bench.cluster import REPOSITORY
 from bench.drill.faults import FAULTS, Event
 from bench.drill.load import ATTEMPT, COMMITTED, FAILED, UNKNOWN, PoolOptions, start_load
 from bench.drill.recording import Recording, check_recording, read_recordings, write_recording
 from bench.drill.summary import Observation, find_misses, observe_events
-from bench.program import MISSED_TARGET_STATUS
-from bench.system import run_command, wait_until
-from bench.workload import ORDER, SCAN, load_schema
+from harness.checker import Violation
+from harness.checker.arrays import has_script
+from harness.checker.deliveries import DELIVERY, join_connections
+from harness.cluster import REPOSITORY
+from harness.program import MISSED_TARGET_STATUS
+from harness.system import run_command, wait_until
+from harness.workload import ORDER, SCAN, load_schema
 
 SESSION_COUNT = 8
 PARCEL_COUNT = 2000

@@ -10,8 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from bench.server import parse_lsn
-from bench.system import is_process_running, run_command, wait_until
+from harness.server import parse_lsn
+from harness.system import is_process_running, run_command, wait_until
 from tests.integration.slot_support import (CREATE_TABLE, both_scopes, create_slot, get_slot_column,
                                             hold_injection_point, insert_items, peek_item_ids)
 from tests.integration.test_backup import format_create_command

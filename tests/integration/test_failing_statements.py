@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 
 def test_execute_of_an_empty_statement(connection):

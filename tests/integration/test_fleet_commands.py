@@ -10,8 +10,8 @@ import tomllib
 import psycopg
 import pytest
 
-from bench.server import Server
-from bench.system import run_command, wait_until
+from harness.server import Server
+from harness.system import run_command, wait_until
 from tests.http_client import HttpClient
 
 HOSTS = [f"127.0.0.{number}" for number in range(2, 6)]

@@ -15,8 +15,8 @@ from relay_support import LinkProxy, RawSession, read_sql_states
 from test_wire_protocol import (SYNC, encode_bind, encode_execute, encode_message, encode_parse,
                                 encode_query, encode_statement, join_message_types)
 
-from bench.gateway import get_client_address, start_gateway
-from bench.system import wait_until
+from harness.gateway import get_client_address, start_gateway
+from harness.system import wait_until
 
 
 @pytest.fixture

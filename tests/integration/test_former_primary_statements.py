@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import SUCCESS, capture_sql_state
 
 SETUP = """DROP TABLE IF EXISTS entries, accounts;

@@ -11,8 +11,8 @@ from test_wire_protocol import (INSERT_ITEM, SCENARIOS, SELECT_ITEMS, SYNC, enco
                                 encode_execute, encode_message, encode_parse, encode_query,
                                 encode_statement, join_message_types, run_scenario)
 
-from bench.gateway import start_gateway
-from bench.system import run_command, wait_until
+from harness.gateway import start_gateway
+from harness.system import run_command, wait_until
 
 RESET_ITEMS = """
     DROP TABLE IF EXISTS items;
@@ -180,7 +180,7 @@ def test_request_with_a_side_effect_is_not_repeated(shared_node, proxy, gateway,
 
 
 @pytest.mark.parametrize("statement", [
-    "SELECT pg_advisory_lock(2)",
+    "SELECT pg_advisory_lock(2)", "DECLARE held CURSOR WITH HOLD FOR SELECT 1",
     "SELECT pg_create_logical_replication_slot('temporary', 'test_decoding', true)"])
 def test_session_whose_state_cannot_move_ends(proxy, gateway, stack, statement):
     session = RawSession(stack, gateway)

@@ -8,8 +8,8 @@ import threading
 import psycopg
 import pytest
 
-from bench.cluster import Cluster, Node
-from bench.system import reserve_ports, run_command, wait_until
+from harness.cluster import Cluster, Node
+from harness.system import reserve_ports, run_command, wait_until
 
 COUNT_ROWS = "SELECT count(*) FROM orders"
 
@@ -43,8 +43,8 @@ def wait_for_problem(node, code, timeout=30):
     """Returns the message. The cluster must not be healthy, and the node must answer no client."""
     def find_message():
         status = node.get_status()
-        return next((each["message"] for each in status.get("problems", [])
-                     if each["code"] == code), None)
+        return next((problem["message"] for problem in status.get("problems", [])
+                     if problem["code"] == code), None)
 
     message = wait_until(find_message, f"{code} on {node.name}", timeout)
     result = node.cluster.run_command("status", "--check", check=False)
@@ -137,7 +137,8 @@ def test_node_keeps_commits_that_a_forced_primary_lacks(cluster, tmp_path, base_
         for node in others:
             shutil.rmtree(node.directory)
         launch_nodes(*cluster.nodes)
-        wait_until(lambda: all(each["role"] != "down" for each in cluster.get_status().values()),
+        wait_until(lambda: all(node_status["role"] != "down"
+                               for node_status in cluster.get_status().values()),
                    "all nodes to answer")
         cluster.run_command("force-primary", "--to", primary.name, "--accept-data-loss")
         primary.pid = primary.get_status()["pid"]
@@ -233,7 +234,7 @@ def test_clone_cannot_join(cluster, tmp_path, has_data):
             assert clone.get_status()["primary"] is None
         finally:
             clone.kill()
-    assert {each["term"] for each in cluster.get_status().values()} == {expected_term}
+    assert {node_status["term"] for node_status in cluster.get_status().values()} == {expected_term}
 
 
 @pytest.mark.parametrize("has_rebooted", [False, True])

@@ -140,7 +140,7 @@ def test_hidden_rows_change_no_row_count_of_a_plan(servers, connection, view, ou
 
 
 def test_reader_of_the_tables_gets_all_row_counts_of_a_plan(servers, connection):
-    plan, _ = observe_query(connection, "EXPLAIN ANALYZE TABLE joined",
+    plan, _ = observe_query(connection, "EXPLAIN (ANALYZE, COSTS OFF) TABLE joined",
                             "GRANT SELECT ON salaries, tenants TO reader")
     assert "on salaries (actual" in str(plan) and "on tenants (actual" in str(plan)
 

@@ -6,7 +6,7 @@ import psycopg
 import pytest
 from slot_support import hold_injection_point
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 
 def test_cancelled_commit_in_a_query_string_gets_its_tag(shared_node, connection):

@@ -14,8 +14,8 @@ from test_session_resumption import start_proxied_gateway
 from test_wire_protocol import (SYNC, encode_bind, encode_execute, encode_message, encode_parse,
                                 encode_query, encode_statement)
 
-from bench.gateway import start_gateway
-from bench.system import wait_until
+from harness.gateway import start_gateway
+from harness.system import wait_until
 
 NEXT_VALUE = "SELECT nextval('items_id_seq')"
 

@@ -5,7 +5,7 @@ import shutil
 import psycopg
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.formats.test_unknown_records import find_record, modify_record, replace_byte
 from tests.integration.test_history_loss import launch_nodes, replace_directory, wait_for_problem
 
@@ -104,7 +104,7 @@ def test_single_node_with_a_corrupt_table_file_is_not_healthy(node):
     node.execute("CREATE TABLE orders AS SELECT md5(id::text) FROM generate_series(1, 20000) id")
     node.execute("CHECKPOINT")
     node.stop()
-    path = max(node.directory.glob("store/*.sst"), key=lambda each: each.stat().st_size)
+    path = max(node.directory.glob("store/*.sst"), key=lambda file_path: file_path.stat().st_size)
     data = bytearray(path.read_bytes())
     data[len(data) // 2] ^= 1
     path.write_bytes(data)

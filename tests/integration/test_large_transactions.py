@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from bench.system import run_command, wait_until
+from harness.system import run_command, wait_until
 from tests.integration.slot_support import (SUCCESS, capture_sql_state, create_slot,
                                             hold_injection_point)
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg2
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.fault.testbed import ProcessFaults
 from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, PEEK_CHANGES,
                                             SUCCESS, capture_sql_state, create_slot,

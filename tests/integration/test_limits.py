@@ -12,7 +12,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.node_support import open_socket, read_until_closed
 from tests.integration.sql_outcome import read_outcome
 
@@ -43,15 +43,12 @@ def test_statements_past_a_limit_are_refused(start_cluster):
     cases = [
         ("53200", f"SELECT 1 IN ({repeat_text('1', 500_000)})"),
         ("53200", "SELECT;" * 500_000),
-        ("53200", f"INSERT INTO wide VALUES {repeat_text('({})', 5000)}"),
+        ("53200", f"INSERT INTO wide VALUES {repeat_text('(+{})', 5000)}"),
         ("53200", "SELECT repeat('x', 1000000000)"),
         ("53200", "SELECT array_fill(1, ARRAY[50000000])"),
         ("53200", "SELECT " + repeat_text("repeat('x', 10000000 + {})", 100)),
         ("53200", "SELECT " + repeat_text("array_fill({}, ARRAY[500000])", 100)),
         ("53200", f"SELECT {repeat_text('body || {}', 1000)} FROM repeat('x', 1000000) body"),
-        *(("53200", f"SELECT {call} FROM generate_series(1, 30000) AS i GROUP BY i") for call in [
-            "max(repeat('x', 10000) || i)", "min(ARRAY[repeat('x', 10000) || i])",
-            "sum((repeat('1', 2000) || i)::numeric)"]),
         ("54000", "SELECT repeat('x', 2000000000)"),
         ("54000", f"SELECT concat({repeat_text('{}', 101)})"),
         ("54000", "CREATE TYPE state AS ENUM (" + repeat_text("'{}'", 10_001) + ")"),
@@ -68,6 +65,18 @@ def test_statements_past_a_limit_are_refused(start_cluster):
         for expected_state, statement in cases:
             outcome = read_outcome(connection, statement.encode())
             assert outcome == {"sql_state": expected_state.encode()}, statement[:80]
+
+
+def test_groups_with_long_values_stay_within_the_budget(start_cluster):
+    with run_node(start_cluster) as (node, _), node.connect() as connection:
+        for function, value in [("max", "repeat('x', 10000) || i"),
+                                ("min", "ARRAY[repeat('x', 10000) || i]"),
+                                ("sum", "(repeat('1', 2000) || i)::numeric")]:
+            cursor = connection.execute(f"""
+                SELECT count(*), count(*) FILTER (WHERE result = {value}), sum(i)
+                FROM (SELECT i, {function}({value}) AS result
+                    FROM generate_series(1, 30000) AS i GROUP BY i) AS groups""")
+            assert cursor.fetchone() == (30000, 30000, sum(range(1, 30001)))
 
 
 def test_large_copy_line_is_refused(start_cluster):

@@ -16,10 +16,10 @@ from test_tls import create_certificate
 from test_wire_protocol import (SYNC, encode_bind, encode_copy, encode_execute, encode_message,
                                 encode_parse, encode_query, encode_statement, join_message_types)
 
-from bench.cluster import Cluster, start_walshift
-from bench.gateway import start_gateway
-from bench.server import parse_lsn
-from bench.system import wait_until
+from harness.cluster import Cluster, start_walshift
+from harness.gateway import start_gateway
+from harness.server import parse_lsn
+from harness.system import wait_until
 from tests.fault.test_faults import PREVIOUS_RELEASE_BINARY
 
 INSERT = "INSERT INTO items VALUES (1)"

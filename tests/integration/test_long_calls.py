@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.sql_outcome import capture_outcome
 
 # Each takes minutes unless it is interrupted.

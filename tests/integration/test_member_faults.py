@@ -6,7 +6,7 @@ import shutil
 import psycopg
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.node_support import flip_bit, write_stable_table_file
 from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
                                                  launch_nodes, replace_directory, wait_for_problem)

@@ -7,7 +7,7 @@ import shutil
 import psycopg
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 COUNT_QUERY = "SELECT count(*) FROM items"
 

@@ -9,8 +9,8 @@ from relay_support import RawSession, read_sql_states
 from test_wire_protocol import (SYNC, encode_bind, encode_execute, encode_message, encode_parse,
                                 encode_query)
 
-from bench.gateway import start_gateway
-from bench.system import wait_until
+from harness.gateway import start_gateway
+from harness.system import wait_until
 
 MIB = 1 << 20
 VALUE = b"x" * 8 * MIB

@@ -10,8 +10,8 @@ from concurrent import futures
 
 import pytest
 
-from bench.server import Server
-from bench.system import create_directory, is_process_running, run_command, wait_until
+from harness.server import Server
+from harness.system import create_directory, is_process_running, run_command, wait_until
 from tests.integration.node_support import flip_bit
 
 NOBODY_ID = 65534

@@ -5,7 +5,7 @@ import re
 import psycopg
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.sql_outcome import read_outcome
 
 ROW_COUNT = 30_000

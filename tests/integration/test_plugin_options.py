@@ -8,7 +8,7 @@ import psycopg
 import psycopg2
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import get_slot_column, open_cursor
 from tests.integration.test_decoding import (  # noqa: F401 (fixtures)
     LITERALS, normalize_pgoutput, normalize_text, plugins, postgres, replace_type_oids)
@@ -103,10 +103,11 @@ def peek_outcome(session, plugin, options):
 def check_option_sets(servers, plugin, option_sets, setup=""):
     differences = []
     with servers[0].connect() as session, servers[1].connect() as reference:
-        for each in session, reference:
-            each.execute(setup)
+        for connection in session, reference:
+            connection.execute(setup)
         for base, options in itertools.product(BASE_OPTIONS[plugin], option_sets):
-            outcomes = [peek_outcome(each, plugin, base | options) for each in (session, reference)]
+            outcomes = [peek_outcome(connection, plugin, base | options)
+                        for connection in (session, reference)]
             differences += [f"{base | options}\n  expected {expected}\n  actual   {actual}"
                             for actual, expected in itertools.zip_longest(*outcomes)
                             if actual != expected][:1]

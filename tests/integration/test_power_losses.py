@@ -4,7 +4,7 @@ import struct
 
 import pytest
 
-from bench.system import CommandError, run_command
+from harness.system import CommandError, run_command
 from tests.formats.test_unknown_records import compute_checksum
 
 SEGMENT_HEADER_SIZE = TRAILER_SIZE = 20

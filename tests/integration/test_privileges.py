@@ -11,8 +11,8 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from bench.cluster import REPOSITORY
-from bench.system import run_command, wait_until
+from harness.cluster import REPOSITORY
+from harness.system import run_command, wait_until
 from tests.integration.sql_outcome import capture_outcome
 
 PASSWORD = "correct-horse-17"
@@ -23,6 +23,8 @@ SETUP = f"""
     CREATE USER guest PASSWORD '{PASSWORD}';
     CREATE SCHEMA shop AUTHORIZATION keeper;
     CREATE PUBLICATION changes;
+    DROP SUBSCRIPTION IF EXISTS feed;
+    CREATE SUBSCRIPTION feed CONNECTION '' PUBLICATION p WITH (connect = false, slot_name = NONE);
     SET LOCAL ROLE keeper;
     GRANT USAGE ON SCHEMA shop TO PUBLIC;
     CREATE TABLE shop.orders (id serial PRIMARY KEY, note text NOT NULL);
@@ -47,7 +49,8 @@ PRIVILEGED_STATEMENTS = [statement for _, statement in PRIVILEGED_CASES]
 WALSHIFT_CALLS = {
     "injection_points_attach": "'a', 'count'", "injection_points_detach": "'a'",
     "injection_points_hit_count": "'a'", "pg_sync_replication_slots": "",
-    "walshift_add_node": "9, '', ''", "walshift_remove_node": "'missing'"}
+    "walshift_add_node": "9, '', ''", "walshift_remove_node": "'missing'",
+    "walshift_set_cluster_setting": "'missing', ''", "walshift_reset_cluster_setting": "'missing'"}
 
 # What every role may use, as in PostgreSQL.
 PUBLIC_NODE_TYPES = {"ClosePortalStmt", "ConstraintsSetStmt", "DeallocateStmt", "DiscardStmt",
@@ -56,7 +59,10 @@ PUBLIC_VOLATILE_FUNCTIONS = re.compile(r"""
     clock_timestamp | gen_random_uuid | random | pg_sleep | pg_(try_)?advisory_\w+
     | pg_(current|last)_wal_\w*lsn | pg_(database|indexes|relation|table|total_relation)_size
     | pg_export_snapshot | pg_is_in_recovery | pg_logical_emit_message | walshift_next_node_id
-    | walshift_cluster_version
+    | walshift_cluster_version | pg_blocking_pids | pg_control_(checkpoint|system)
+    | pg_get_sequence_data | pg_sequence_last_value | pg_last_xact_replay_timestamp
+    | gen_random_bytes | pg_available_extensions | uuid_generate_\w+
+    | pg_log_standby_snapshot | pg_stat_get_(activity|progress_info)
     """, re.VERBOSE)
 
 UNSUPPORTED_REPLICATION_COMMANDS = ["BASE_BACKUP", "TIMELINE_HISTORY", "UPLOAD_MANIFEST"]
@@ -256,7 +262,7 @@ def test_unsupported_clauses_are_refused(sessions):
                       "ALTER ROLE guest VALID UNTIL '2030-01-01'",
                       "ALTER ROLE guest CONNECTION LIMIT 0",
                       "ALTER ROLE guest RENAME TO visitor",
-                      "ALTER ROLE guest SET search_path = shop",
+                      "ALTER ROLE ALL SET search_path = shop",
                       "ALTER ROLE postgres PASSWORD 'other'",
                       f"ALTER ROLE guest PASSWORD 'md5{'0' * 32}'",
                       "GRANT SELECT (id) ON shop.orders TO guest",
@@ -265,7 +271,7 @@ def test_unsupported_clauses_are_refused(sessions):
                       "GRANT EXECUTE ON FUNCTION pg_promote TO guest",
                       "GRANT reader TO guest WITH ADMIN OPTION",
                       "ALTER TABLE shop.orders ADD extra int, OWNER TO guest",
-                      "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO guest",
+                      "ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO guest",
                       "REASSIGN OWNED BY keeper TO guest",
                       "DROP OWNED BY keeper"):
         assert capture_outcome(sessions["postgres"], statement) == "0A000", statement

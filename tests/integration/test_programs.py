@@ -9,9 +9,9 @@ import sys
 
 import pytest
 
-from bench.cluster import REPOSITORY
-from bench.program import MISSED_TARGET_STATUS
-from bench.system import PORT_BLOCK_SIZE, is_process_running, reserve_ports, run_command
+from harness.cluster import REPOSITORY
+from harness.program import MISSED_TARGET_STATUS
+from harness.system import PORT_BLOCK_SIZE, is_process_running, reserve_ports, run_command
 
 
 @pytest.fixture
@@ -77,7 +77,7 @@ def test_benchmark_rejects_invalid_option(run_module, argument, message):
 
 def test_port_blocks_are_outside_the_ephemeral_range(monkeypatch, tmp_path):
     range_path = tmp_path / "ip_local_port_range"
-    monkeypatch.setattr("bench.system.EPHEMERAL_RANGE_PATH", range_path)
+    monkeypatch.setattr("harness.system.EPHEMERAL_RANGE_PATH", range_path)
     range_path.write_text("14000\t62000\n")
     for _ in range(20):
         with reserve_ports() as port:

@@ -10,8 +10,8 @@ import time
 
 import pytest
 
-from bench.cluster import Cluster
-from bench.system import run_command, wait_until
+from harness.cluster import Cluster
+from harness.system import run_command, wait_until
 from tests.integration.node_support import flip_bit, write_stable_table_file
 from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
                                                  launch_nodes)

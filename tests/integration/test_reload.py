@@ -8,7 +8,7 @@ import psycopg
 import psycopg2.extras
 import pytest
 
-from bench.system import send_signal, wait_until
+from harness.system import send_signal, wait_until
 
 RELOAD = "SELECT pg_reload_conf()"
 

@@ -1,7 +1,7 @@
 """The runbook's replacement of the peer secret."""
 
-from bench.gateway import start_gateway
-from bench.system import wait_until
+from harness.gateway import start_gateway
+from harness.system import wait_until
 from tests.known_issues.support import launch_node
 
 

@@ -11,8 +11,14 @@ from pathlib import Path
 import psycopg
 import pytest
 
+<<<<<<< HEAD
 from bench.memory import read_peak_memory
-from bench.system import wait_until
+from harness.system import wait_until
+||||||| f3cb858 (Restore the tree of 0.2.0)
+from harness.system import wait_until
+=======
+from harness.system import wait_until
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 from tests.integration.sql_outcome import capture_outcome, make_outcome
 
 MIB = 1 << 20
@@ -37,8 +43,8 @@ def format_list(length):
 
 
 def format_insert(row_count):
-    """Needs 3.2 KiB per row."""
-    return "INSERT INTO scans VALUES " + ", ".join(f"({i}, 'x')" for i in range(row_count))
+    """Needs 3.2 KiB per row, because the differing E strings prevent a row template."""
+    return "INSERT INTO scans VALUES " + ", ".join(f"({i}, E'{i % 2}')" for i in range(row_count))
 
 
 def count_spill_files(node):

@@ -13,8 +13,8 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 from slot_support import hold_injection_point
 
-from bench.gateway import get_client_address, start_gateway
-from bench.system import wait_until
+from harness.gateway import get_client_address, start_gateway
+from harness.system import wait_until
 
 SETUP = """
     DROP TABLE IF EXISTS counters;
@@ -71,8 +71,8 @@ def test_session_keeps_its_state(tls_cluster, endpoint):
 
 
 @pytest.mark.parametrize("query_mode", ["simple", "prepared"])
-def test_pgbench_runs_through_switchovers(tls_cluster, endpoint, postgres_binary_directory,
-                                          tmp_path, query_mode):
+def test_pgbench_survives_switchovers(tls_cluster, endpoint, postgres_binary_directory,
+                                      tmp_path, query_mode):
     script_path = tmp_path / "script.sql"
     script_path.write_text("BEGIN;\nUPDATE counters SET amount = amount + 1 WHERE id = 1;\nEND;\n")
     with subprocess.Popen([postgres_binary_directory / "pgbench", "-n", "-c8", "-T600", "-R200",

@@ -10,8 +10,8 @@ from test_session_resumption import start_proxied_gateway
 from test_tls import create_certificate
 from test_wire_protocol import encode_copy
 
-from bench.cluster import Cluster
-from bench.system import wait_until
+from harness.cluster import Cluster
+from harness.system import wait_until
 from tests.fault.testbed import ProcessFaults
 
 TOKEN_LIFETIME_SECONDS = 300

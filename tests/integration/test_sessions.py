@@ -12,7 +12,7 @@ import psycopg
 import pytest
 from psycopg import errors
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 SLEEP_STATEMENT = "SELECT pg_sleep(600)"
 
@@ -65,14 +65,14 @@ def test_invalid_message_ends_only_its_session(shared_node, connection, message)
 
 
 @pytest.mark.parametrize("statement", [
-    "BEGIN ISOLATION LEVEL SERIALIZABLE",
-    "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; SET TRANSACTION READ WRITE",
+    "BEGIN ISOLATION LEVEL SERIALIZABLE; CREATE TABLE t ()",
+    "BEGIN ISOLATION LEVEL SERIALIZABLE READ ONLY; SET TRANSACTION READ WRITE; CREATE TABLE t ()",
     "BEGIN; PREPARE TRANSACTION 'a'",
-    "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1",
+    "BEGIN; DECLARE c SCROLL CURSOR FOR SELECT 1",
     "BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH BACKWARD c",
     "COPY (SELECT 1) TO 'output.csv'",
     "SET standard_conforming_strings = off",
-    "SET DateStyle = German",
+    "SET bytea_output = escape",
     "CREATE ROLE other CREATEDB",
     "LISTEN a",
     "SELECT width_bucket(1, 0, 10, 5)",

@@ -8,8 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg2
 import pytest
 
-from bench.server import parse_lsn
-from bench.system import wait_until
+from harness.server import parse_lsn
+from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, SUCCESS,
                                             capture_sql_state, create_slot, get_slot_column,
                                             hold_injection_point, insert_items, open_cursor,

@@ -3,8 +3,8 @@
 import psycopg2
 import pytest
 
-from bench.server import parse_lsn
-from bench.system import wait_until
+from harness.server import parse_lsn
+from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, both_scopes, capture_sql_state,
                                             connect_with_scope, create_slot, insert_items,
                                             list_slots, open_stream)

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import (DROP_SLOT, PEEK_CHANGES, USE_FULL_COUNTS, both_scopes,
                                             create_slot, hold_injection_point)
 

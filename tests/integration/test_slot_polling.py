@@ -10,7 +10,7 @@ import asyncpg
 import psycopg
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, SUCCESS, both_scopes,
                                             capture_sql_state, collect_notices, create_slot,
                                             get_slot_column, hold_injection_point, insert_items,

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg.pq import DiagnosticField
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, SUCCESS,
                                             USE_FULL_COUNTS, Writers, both_scopes,
                                             capture_sql_state, check_lean_mode_and_wal_removal,

@@ -8,7 +8,7 @@ import psycopg
 import psycopg2
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, PEEK_CHANGES,
                                             SUCCESS, both_scopes, capture_sql_state, create_slot,
                                             get_slot_column, insert_items, open_stream,

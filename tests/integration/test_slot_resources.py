@@ -8,7 +8,7 @@ import shutil
 import pytest
 
 from bench.memory import read_peak_memory
-from bench.system import read_cpu_seconds, wait_until
+from harness.system import read_cpu_seconds, wait_until
 from tests.integration.slot_support import (DROP_SLOT, PEEK_CHANGES, capture_sql_state, create_slot,
                                             get_slot_column, hold_injection_point, open_cursor)
 from tests.known_issues.support import fill_disk, restart_on_small_disk

@@ -4,8 +4,8 @@ import psycopg2
 import psycopg2.errors
 import pytest
 
-from bench.server import format_lsn, parse_lsn
-from bench.system import run_command, wait_until
+from harness.server import format_lsn, parse_lsn
+from harness.system import run_command, wait_until
 from tests.integration.slot_support import (DROP_SLOT, capture_sql_state, create_slot,
                                             get_slot_column, list_slots, open_cursor, open_stream)
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from bench.server import format_lsn, parse_lsn
-from bench.system import wait_until
+from harness.server import format_lsn, parse_lsn
+from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, PEEK_CHANGES,
                                             both_scopes, capture_sql_state,
                                             check_lean_mode_and_wal_removal, connect_with_scope,

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import hold_injection_point
 
 

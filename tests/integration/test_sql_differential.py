@@ -12,7 +12,7 @@ import psycopg
 import pytest
 
 from tests.integration.literal_generator import generate_datetime_literal
-from tests.integration.query_generator import SCHEMA, QueryGenerator
+from tests.integration.query_generator import SCHEMA, TABLE_NAMES, QueryGenerator
 from tests.integration.sql_outcome import (
     FIRST_USER_OID, describe_difference, describe_statement, read_outcome)
 from tests.integration.typed_generator import TypedGenerator
@@ -38,9 +38,13 @@ def compare_results(connection, postgres):
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_random_statements(compare_results, seed):
+@pytest.mark.parametrize("has_statistics", [False, True], ids=["defaults", "statistics"])
+@pytest.mark.parametrize("has_indexes", [False, True], ids=["keys", "indexes"])
+def test_random_statements(compare_results, connection, seed, has_indexes, has_statistics):
     generator = QueryGenerator(seed)
-    compare_results(f"CREATE SCHEMA seed_{seed}; SET search_path = seed_{seed}; {SCHEMA}")
+    name = f"seed_{seed}_{has_indexes}_{has_statistics}"
+    schema = SCHEMA if has_indexes else re.sub(r"CREATE (UNIQUE )?INDEX.*", "", SCHEMA)
+    compare_results(f"CREATE SCHEMA {name}; SET search_path = {name}; {schema}")
     for round_index in range(ROUND_COUNT):
         # The queries read the rows of earlier rounds merged with this round's uncommitted writes.
         compare_results("BEGIN")
@@ -50,6 +54,8 @@ def test_random_statements(compare_results, seed):
             # After an error this SAVEPOINT fails too, so the rollback goes to the previous one.
             compare_results("SAVEPOINT before_write")
             compare_results("ROLLBACK TO before_write")
+        if has_statistics:
+            connection.execute(f"ANALYZE {', '.join(TABLE_NAMES)}")
         for _ in range(30):
             compare_results(generator.generate_query())
         for _ in range(5):
@@ -113,7 +119,9 @@ def test_random_statements_over_all_types(connection, postgres, seed):
             connection.execute(statement)
         statements = generator.generate_statements()
         counts, differences, is_accepted = Counter(), [], None
-        for _ in range(TYPED_STATEMENT_COUNT):
+        for index in range(TYPED_STATEMENT_COUNT):
+            if index == TYPED_STATEMENT_COUNT // 2:
+                connection.execute("ANALYZE")
             statement = statements.send(is_accepted).encode()
             expected, actual = read_typed_outcomes(reference, connection, statement)
             is_accepted = "sql_state" not in expected

@@ -6,7 +6,7 @@ import psycopg
 import pytest
 from slot_support import hold_injection_point
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 
 def test_primary_with_stalled_sync_commits_and_transfers_leadership(start_cluster):

@@ -7,7 +7,7 @@ import psycopg
 import pytest
 from slot_support import hold_injection_point
 
-from bench.system import wait_until
+from harness.system import wait_until
 
 
 @pytest.fixture(scope="module")

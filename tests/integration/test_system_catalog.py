@@ -3,7 +3,7 @@
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
-from bench.system import run_command, wait_until
+from harness.system import run_command, wait_until
 
 SCHEMA = """
     CREATE SCHEMA sales;

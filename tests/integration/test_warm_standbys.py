@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from bench.system import wait_until
+from harness.system import wait_until
+from tests.integration.archive_support import read_metric
 
 ROW_COUNT = 60_000
 HOT_IDS = range(50, ROW_COUNT, 400)
@@ -19,10 +20,6 @@ PAGE_SIZE = 4096
 def count_read_pages(node):
     text = Path(f"/proc/{node.pid}/io").read_text()
     return int(re.search(r"^read_bytes: (\d+)", text, re.MULTILINE)[1]) // PAGE_SIZE
-
-
-def get_metric(node, name):
-    return float(re.search(rf"^{name}{{.*}} (\S+)", node.fetch_text("/metrics"), re.MULTILINE)[1])
 
 
 def evict_table_files(node):
@@ -96,6 +93,6 @@ def test_standby_is_warm_after_a_failover(loaded_cluster):
         node.restart()
         loaded_cluster.wait_for_recovery()
         wait_until(lambda: not json.loads(node.fetch_text("/status"))["is_warming"]
-                   and get_metric(node, "walshift_warming_entries_total") >= 4 * len(HOT_IDS))
+                   and read_metric(node, "walshift_warming_entries_total") >= 4 * len(HOT_IDS))
     primary.kill()
     check_warmth(loaded_cluster.get_primary())

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
-from bench.cluster import ABORT_PATTERN
-from bench.server import parse_lsn
-from bench.system import is_process_running, wait_until
+from harness.cluster import ABORT_PATTERN
+from harness.server import parse_lsn
+from harness.system import is_process_running, wait_until
 
 MIB = 1 << 20
 FIRST_LSN = 16 * MIB

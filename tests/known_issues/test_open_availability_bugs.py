@@ -5,7 +5,7 @@ import signal
 
 import psycopg2
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
                                             get_slot_column, insert_items, open_stream)

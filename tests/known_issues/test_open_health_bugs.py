@@ -4,7 +4,7 @@ import shutil
 
 from test_degraded_operations import fetch_status_code
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.formats.test_formats import restore_archive
 from tests.formats.test_unicode_migration import get_problem
 from tests.integration.slot_support import SUCCESS, capture_sql_state, hold_injection_point

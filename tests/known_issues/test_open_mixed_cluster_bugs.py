@@ -18,7 +18,7 @@ from test_session_tokens import change_password, create_login
 from test_tls import create_certificate
 from test_wire_protocol import SYNC, encode_query
 
-from bench.system import run_command, wait_until
+from harness.system import run_command, wait_until
 from tests.conftest import generate_cluster_factory, run_cluster
 from tests.integration.slot_support import CREATE_TABLE, capture_sql_state
 from tests.integration.test_history_loss import replace_directory

@@ -3,8 +3,8 @@
 import os
 import shutil
 
-from bench.cluster import Cluster
-from bench.system import CommandError, run_command
+from harness.cluster import Cluster
+from harness.system import CommandError, run_command
 from tests.integration.slot_support import CREATE_TABLE, SUCCESS, capture_sql_state
 from tests.known_issues.support import (UNSHARE, launch_node, mark_open_bug,
                                         poll_condition, restore_primary)

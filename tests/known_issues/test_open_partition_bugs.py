@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from bench.cluster import REPOSITORY
-from bench.system import create_directory, run_command, wait_until
+from harness.cluster import REPOSITORY
+from harness.system import create_directory, run_command, wait_until
 from tests.fault.network import drop_packets, enter_private_namespaces
 from tests.fault.testbed import start_nodes, wait_for_roles
 from tests.integration.slot_support import CREATE_SLOT, SUCCESS, capture_sql_state

@@ -12,7 +12,7 @@ from relay_support import LinkProxy
 from test_degraded_operations import write_wal
 from test_slot_recovery import fill_segments, list_segments
 
-from bench.system import send_signal, wait_until
+from harness.system import send_signal, wait_until
 from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, PEEK_CHANGES, SUCCESS,
                                             capture_sql_state, create_slot)
 from tests.known_issues.support import (CREATE_FILLER, MIB, capture_abort, check_result, fill_disk,

@@ -5,7 +5,7 @@ import threading
 
 import psycopg
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.known_issues.support import mark_open_bug
 
 

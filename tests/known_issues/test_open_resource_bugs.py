@@ -2,7 +2,7 @@
 
 import time
 
-from bench.system import read_cpu_seconds
+from harness.system import read_cpu_seconds
 from tests.integration.slot_support import capture_sql_state
 from tests.known_issues.support import mark_open_bug, poll_condition
 

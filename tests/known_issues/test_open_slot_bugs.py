@@ -10,7 +10,7 @@ import psycopg2
 import pytest
 from relay_support import LinkProxy
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, SUCCESS,
                                             capture_sql_state, create_slot, get_slot_column,
                                             hold_injection_point, insert_items, list_slots,

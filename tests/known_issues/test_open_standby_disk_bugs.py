@@ -2,7 +2,7 @@
 
 import contextlib
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import hold_injection_point
 from tests.integration.test_exhausted_resources import (list_problems, start_with_small_standby,
                                                         write_wal)

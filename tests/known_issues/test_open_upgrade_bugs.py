@@ -10,8 +10,8 @@ from test_link_failures import get_old_binary
 from test_power_losses import append_torn_record
 from test_wire_protocol import SYNC, encode_bind, encode_execute, encode_parse
 
-from bench.gateway import start_gateway
-from bench.system import wait_until
+from harness.gateway import start_gateway
+from harness.system import wait_until
 from tests.conftest import run_cluster
 from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, create_slot,
                                             hold_injection_point, list_slots, open_cursor,

@@ -9,7 +9,7 @@ from relay_support import RawSession
 from test_link_failures import read_final_sql_states
 from test_session_resumption import start_proxied_gateway
 
-from bench.system import wait_until
+from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
                                             get_slot_column, hold_injection_point, list_slots,
                                             open_stream)

@@ -44,6 +44,31 @@ tests:
           - {labels: '{alertname="WalshiftDiskFilling", cluster_name="failing"}', value: 1}
           - {labels: '{alertname="WalshiftSessionsNearLimit", cluster_name="failing"}', value: 1}
 
+  - name: archives, retention and scans
+    interval: 1m
+    input_series:
+      - {series: 'walshift_replication_lag_bytes{cluster_name="healthy", standby="b"}', values: 40x10}
+      - {series: 'walshift_peer_wal_keep_bytes{cluster_name="healthy"}', values: 100x10}
+      - {series: 'walshift_replication_lag_bytes{cluster_name="failing", standby="b"}', values: 60x10}
+      - {series: 'walshift_peer_wal_keep_bytes{cluster_name="failing"}', values: 100x10}
+      - {series: 'walshift_archive_lag_seconds{cluster_name="healthy"}', values: 4x10}
+      - {series: 'walshift_archive_lag_seconds{cluster_name="failing"}', values: 0+60x10}
+      - {series: 'walshift_archive_gaps_total{cluster_name="healthy"}', values: 1x10}
+      - {series: 'walshift_archive_gaps_total{cluster_name="failing"}', values: 0x5 1x4}
+      - {series: 'walshift_scan_corruptions_total{cluster_name="healthy"}', values: 1x10}
+      - {series: 'walshift_scan_corruptions_total{cluster_name="failing"}', values: 0x5 1x4}
+      - {series: 'walshift_scan_passes_total{cluster_name="healthy"}', values: 0+1x10}
+      - {series: 'walshift_scan_passes_total{cluster_name="failing"}', values: 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, alertstate, cluster_name) (ALERTS)
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="WalshiftStandbyNearReseed", alertstate="firing", cluster_name="failing"}', value: 1}
+          - {labels: '{alertname="WalshiftArchiveLagging", alertstate="firing", cluster_name="failing"}', value: 1}
+          - {labels: '{alertname="WalshiftArchiveGap", alertstate="firing", cluster_name="failing"}', value: 1}
+          - {labels: '{alertname="WalshiftCorruptionFound", alertstate="firing", cluster_name="failing"}', value: 1}
+          - {labels: '{alertname="WalshiftScanStalled", alertstate="pending", cluster_name="failing"}', value: 1}
+
   - name: slots
     interval: 1m
     input_series:

@@ -13,8 +13,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from bench.cluster import REPOSITORY
-from bench.system import run_command, wait_until
+from harness.cluster import REPOSITORY
+from harness.system import run_command, wait_until
 
 MONITORING_DIRECTORY = REPOSITORY / "packaging/monitoring"
 AUTHORITY_PATH = "cluster1/certificates/ca.crt"

@@ -10,9 +10,9 @@ import sys
 
 import pytest
 
-from bench.cluster import RELEASE_BINARY, REPOSITORY, Cluster
-from bench.server import Server
-from bench.system import create_directory, run_command, wait_until
+from harness.cluster import RELEASE_BINARY, REPOSITORY, Cluster
+from harness.server import Server
+from harness.system import create_directory, run_command, wait_until
 
 USER = pwd.getpwnam("nobody") if os.getuid() == 0 else pwd.getpwuid(os.getuid())
 UNPRIVILEGED_OPTIONS = ({"user": USER.pw_uid, "group": USER.pw_gid, "extra_groups": []}
@@ -106,7 +106,8 @@ def test_order_workload_as_unprivileged_user(prefix, walshift_binary, request):
     shutil.copy(walshift_binary.with_name(client_path.name), client_path)
     request.addfinalizer(client_path.unlink)
     # The user may have no access to the checkout.
-    shutil.copytree(REPOSITORY / "bench", prefix.parent / "bench")
+    for name in "bench", "harness":
+        shutil.copytree(REPOSITORY / name, prefix.parent / name)
     run_command(sys.executable, "-m", "bench.demo", "--binary", prefix / "bin/walshift",
                 "--parcels=2000", "--sessions=4", "--seconds=1", cwd=prefix.parent,
                 env={"PATH": os.defpath}, **UNPRIVILEGED_OPTIONS)

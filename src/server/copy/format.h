@@ -34,6 +34,9 @@ class CopyReader {
   CopyReader(const CopyOptions& options, Source source)
       : options_(options), source_(std::move(source)), fields_(options.columns.size()) {}
 
+  // For input from a server, in which a leading U+FEFF is part of the first value.
+  void keep_byte_order_mark() { skips_byte_order_mark_ = false; }
+
   // Returns false once all input is consumed. Malformed input throws 22P04.
   bool read_row();
 
@@ -58,6 +61,7 @@ class CopyReader {
   const CopyOptions& options_;
   Source source_;
   std::string_view chunk_;
+  bool skips_byte_order_mark_ = true;
   bool is_at_end_ = false;
   std::string line_;
   uint64_t line_number_ = 0;

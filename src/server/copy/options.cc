@@ -120,7 +120,13 @@ CopyOptions parse_copy_options(const sql::Node& statement,
   for (const std::string& name : column_names) {
     options.columns.push_back({name});
   }
-  parse_setting_value(resolve_setting("client_encoding"), list.take_text("encoding", "UTF8"));
+  const std::string encoding = list.take_text("encoding", "UTF8");
+  options.input_encoding = InputEncoding::find_by_name(encoding);
+  if (!options.input_encoding) {
+    parse_setting_value(resolve_setting("client_encoding"), encoding);
+  } else if (!is_input || options.format == CopyFormat::kBinary) {
+    throw_unsupported(fmt::format("encoding \"{}\" in COPY TO or the binary format", encoding));
+  }
   if (const sql::Node* freeze = is_input ? list.take_argument("freeze") : nullptr) {
     read_boolean_option("freeze", *freeze);  // Rows have no xids, so all of them are frozen.
   }

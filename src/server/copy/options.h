@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "server/copy/encoding.h"
 #include "sql/parser/node.h"
 
 namespace walshift::server {
@@ -25,6 +26,7 @@ struct CopyOptions {
   char escape = '"';
   std::string null_text = "\\N";
   std::vector<CopyColumn> columns;
+  std::shared_ptr<InputEncoding> input_encoding;  // Null for UTF-8.
 };
 
 // Validates the options of a CopyStmt node.

@@ -4,6 +4,7 @@
 
 #include "common/crypto.h"
 #include "common/error.h"
+#include "server/settings/credential_files.h"
 
 namespace walshift::server {
 namespace {
@@ -12,14 +13,21 @@ Path get_token_path(const Configuration& configuration) {
   return configuration.peer_secret_file.parent_path() / kMonitoringTokenFileName;
 }
 
-std::string sign_message(const Configuration& configuration, std::string_view message) {
-  return absl::BytesToHexString(
-      compute_hmac_sha256(read_secret_file(configuration.peer_secret_file), message));
+std::string sign_message(std::string_view secret, std::string_view message) {
+  return absl::BytesToHexString(compute_hmac_sha256(secret, message));
+}
+
+std::string make_signature(std::string_view secret, std::string_view node_name,
+                           std::string_view target, Term term) {
+  return "Bearer " +
+         sign_message(secret, fmt::format("{} {} in term {}", target.substr(1), node_name, term));
 }
 
 std::string read_monitoring_token(const Configuration& configuration) {
   const Path path = get_token_path(configuration);
-  return exists(path) ? read_secret_file(path) : sign_message(configuration, "monitoring token");
+  return exists(path)
+             ? read_secret_file(path)
+             : sign_message(read_secret_file(configuration.peer_secret_file), "monitoring token");
 }
 
 }  // namespace
@@ -43,8 +51,17 @@ void create_monitoring_token_file(const Configuration& configuration) {
 }
 
 std::string sign_request(const Configuration& configuration, std::string_view target, Term term) {
-  return "Bearer " + sign_message(configuration, fmt::format("{} {} in term {}", target.substr(1),
-                                                             configuration.node_name, term));
+  return make_signature(read_secret_file(configuration.peer_secret_file), configuration.node_name,
+                        target, term);
+}
+
+bool is_request_signed(const Configuration& configuration, std::string_view target, Term term,
+                       std::string_view authorization) {
+  return std::ranges::any_of(
+      read_secret_values(configuration.peer_secret_file), [&](const std::string& secret) {
+        return are_secrets_equal(authorization,
+                                 make_signature(secret, configuration.node_name, target, term));
+      });
 }
 
 }  // namespace walshift::server

@@ -24,4 +24,8 @@ void create_monitoring_token_file(const Configuration& configuration);
 // for one node in one term.
 std::string sign_request(const Configuration& configuration, std::string_view target, Term term);
 
+// Returns whether `authorization` is that signature, by any accepted value of the peer secret.
+bool is_request_signed(const Configuration& configuration, std::string_view target, Term term,
+                       std::string_view authorization);
+
 }  // namespace walshift::server

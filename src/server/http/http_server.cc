@@ -11,6 +11,7 @@
 #include "replication/problems.h"
 #include "server/http/credentials.h"
 #include "server/http/metrics.h"
+#include "server/session/node_settings.h"
 #include "server/session/session.h"
 
 namespace walshift::server {
@@ -60,6 +61,7 @@ HttpServer::HttpServer(const ServerContext& server)
     : server_(server),
       configuration_(server.configuration),
       node_(server.node),
+      tls_(server.settings.get_member_tls()),
       listener_(loop_, runtime::parse_address(configuration_.http_address)) {}
 
 void HttpServer::start() {
@@ -150,6 +152,7 @@ HttpResponse HttpServer::report_status() const {
   std::vector<std::string> slot_names = list_rich_mode_slots(node_);
   const size_t slot_count = slot_names.size();
   slot_names.resize(std::min(slot_count, kMaxReportedSlotCount));
+  const CredentialDigests digests = server_.settings.get_snapshot()->credential_digests;
   const nlohmann::json status = {
       {"name", configuration_.node_name},
       {"system_identifier", std::to_string(configuration_.system_identifier)},
@@ -172,6 +175,8 @@ HttpResponse HttpServer::report_status() const {
       {"slot_count", slot_count},
       {"slots", slot_names},
       {"is_warming", node_.get_cache_warmer().is_warming()},
+      {"accepted_credentials", digests.accepted},
+      {"active_credentials", digests.active},
       {"barrier_rejection_count", node_.get_wal().get_barrier_rejection_count()},
   };
   return {200,
@@ -181,12 +186,15 @@ HttpResponse HttpServer::report_status() const {
 
 HttpResponse HttpServer::run_command(const HttpRequest& request) {
   const Term term = node_.get_replicator().get_status().leadership.term;
-  if (!are_secrets_equal(request.authorization,
-                         sign_request(configuration_, request.target, term))) {
+  if (!is_request_signed(configuration_, request.target, term, request.authorization)) {
     return {403, fmt::format("the request is not signed with the peer secret for term {}", term)};
   }
   if (request.target == "/promote") {
     return promote_node();
+  }
+  if (request.target == "/reload") {
+    runtime::run_blocking([this] { reload_settings(server_); });
+    return {200, "reloaded"};
   }
   if (request.target == "/force-election") {
     node_.get_replicator().force_election();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "runtime/certificate.h"
 #include "runtime/socket.h"
 #include "server/http/http.h"
 #include "server/settings/configuration.h"
@@ -37,8 +36,7 @@ class HttpServer {
   const ServerContext& server_;
   const Configuration& configuration_;
   node::Node& node_;
-  const std::shared_ptr<const runtime::TlsContext> tls_ =
-      runtime::load_certificate_directory(configuration_.certificate_directory);
+  const std::shared_ptr<const runtime::TlsContext> tls_;
   runtime::EventLoop loop_{"http"};
   runtime::Listener listener_;
 };

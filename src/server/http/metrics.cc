@@ -8,10 +8,15 @@
 #include <set>
 
 #include "common/memory_budget.h"
+#include "node/archiver.h"
 #include "node/cache_warmer.h"
 #include "node/disk_space.h"
+#include "node/integrity_scanner.h"
 #include "node/node.h"
 #include "server/session/session.h"
+#include "transaction/apply/value_reclaimer.h"
+#include "transaction/database.h"
+#include "transaction/primary_state.h"
 
 namespace walshift::server {
 namespace {
@@ -104,6 +109,27 @@ void collect_wal_metrics(node::Node& node, const SampleWriter& writer) {
   }
 }
 
+void collect_durability_metrics(node::Node& node, const SampleWriter& writer) {
+  writer.add_gauge("walshift_peer_wal_keep_bytes", node.get_replicator().get_peer_wal_keep_size(),
+                   "WAL that the node would retain for a member that lags.");
+  const node::ArchiveStatus archive = node.get_archiver().get_status();
+  writer.add_gauge("walshift_archive_lsn_bytes", archive.archived_lsn,
+                   "End of the WAL in the node's archive; 0 without one.");
+  writer.add_gauge("walshift_archive_lag_seconds", Seconds(archive.lag).count(),
+                   "Time for which committed WAL has been missing from the archive.");
+  writer.add_counter("walshift_archive_failures_total", archive.failures.count,
+                     "Failed attempts to archive WAL.");
+  writer.add_counter("walshift_archive_gaps_total", archive.gap_count,
+                     "Times that archiving continued after WAL that the archive lacks.");
+  const node::IntegrityScanner::Counters& scan = node::IntegrityScanner::get_counters();
+  writer.add_counter("walshift_scan_bytes_total", scan.scanned_size.load(),
+                     "Table files and WAL that the background scan has read.");
+  writer.add_counter("walshift_scan_passes_total", scan.pass_count.load(),
+                     "Background scans that found all files intact.");
+  writer.add_counter("walshift_scan_corruptions_total", scan.corruption_count.load(),
+                     "Corrupt files that the background scan has found.");
+}
+
 void collect_replication_metrics(const ServerContext& server, const SampleWriter& writer) {
   using enum node::Role;
   node::Node& node = server.node;
@@ -146,6 +172,9 @@ void collect_slot_metrics(node::Node& node, const Settings& settings, const node
       "walshift_idle_slot_timeout_seconds",
       Seconds(settings.get_duration(Setting::kIdleReplicationSlotTimeout)).count(),
       "The setting idle_replication_slot_timeout; 0 is off.");
+  node_writer.add_gauge("walshift_retired_value_bytes",
+                        node.get_database().get_value_reclaimer().get_retired_size(),
+                        "Replaced or deleted large values that slots may still need.");
   const Lsn lag_end_lsn = node.get_slot_service().get_lag_end_lsn();
   for (const slot::Slot& slot : node.get_slot_service().list_applied_slots()) {
     const SampleWriter writer = node_writer.extend_labels(
@@ -168,6 +197,30 @@ void collect_slot_metrics(node::Node& node, const Settings& settings, const node
         "walshift_slot_safe_wal_bytes",
         max_keep_size < 0 ? usable_size : std::min(usable_size, max_keep_size - retained_size),
         "WAL growth until max_slot_wal_keep_size or a full disk invalidates the slot.");
+  }
+}
+
+void collect_lock_metrics(node::Node& node, const SampleWriter& writer) {
+  // The series without a table always exists, and counts advisory locks.
+  std::map<std::string, transaction::LockWaitTotals> totals_by_table{{"", {}}};
+  const transaction::Database& database = node.get_database();
+  if (const auto state =
+          database.find_primary_state(node.get_replicator().get_status().leadership.term)) {
+    const catalog::CatalogPtr catalog = database.get_catalog();
+    const auto should_keep = [&](Oid oid) {
+      return oid == kInvalidOid || catalog->find_table(oid) != nullptr;
+    };
+    for (const auto& [oid, totals] : state->get_lock_table().collect_wait_totals(should_keep)) {
+      totals_by_table[oid == kInvalidOid
+                          ? ""
+                          : catalog->format_table_name(*catalog->find_table(oid), {})] = totals;
+    }
+  }
+  for (const auto& [name, totals] : totals_by_table) {
+    const SampleWriter table = writer.extend_labels({{"table", name}});
+    table.add_counter("walshift_lock_waits_total", totals.count, "Finished waits for locks.");
+    table.add_counter("walshift_lock_wait_seconds_total", Seconds(totals.duration).count(),
+                      "Duration of the finished waits for locks.");
   }
 }
 
@@ -233,8 +286,10 @@ std::string format_metrics(const ServerContext& server, const runtime::TlsContex
                    settings->values.get_number(Setting::kMaxConnections),
                    "The setting max_connections.");
   collect_wal_metrics(server.node, writer);
+  collect_durability_metrics(server.node, writer);
   collect_replication_metrics(server, writer);
   collect_slot_metrics(server.node, settings->values, space, writer);
+  collect_lock_metrics(server.node, writer);
   collect_problem_metrics(server.node, writer);
   collect_resource_metrics(space, writer);
   collect_certificate_metrics(settings->tls ? &*settings->tls : nullptr, "client", writer);

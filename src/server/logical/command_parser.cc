@@ -1,12 +1,19 @@
 #include "server/logical/command_parser.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
 #include <set>
 
+<<<<<<< HEAD
 #include "slot/slot.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "runtime/task.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::server {
 namespace {
@@ -112,6 +119,22 @@ bool parse_boolean_option(const decoding::PluginOption& option) {
   return is_true;
 }
 
+void apply_backup_options(const decoding::PluginOptions& options, ReplicationCommand& command) {
+  for (const decoding::PluginOption& option : options) {
+    if (option.name != "known_files" || !option.value) {
+      throw Error(sql_state::kSyntaxError, "invalid WALSHIFT_BACKUP option \"{}\"", option.name);
+    }
+    for (const absl::string_view text : absl::StrSplit(*option.value, ',')) {
+      uint64_t fingerprint = 0;
+      if (!absl::SimpleAtoi(text, &fingerprint)) {
+        throw Error(sql_state::kSyntaxError, "known_files requires a list of unsigned integers");
+      }
+      command.known_fingerprints.insert(fingerprint);
+      runtime::yield_if_due();
+    }
+  }
+}
+
 SnapshotAction parse_snapshot_action(const std::string& value) {
   if (value == "export") {
     return SnapshotAction::kExport;
@@ -214,6 +237,7 @@ ReplicationCommand parse_replication_command(std::string_view text) {
     parse_start_replication(lexer, command);
   } else if (lexer.accept_keyword("walshift_backup")) {
     command.kind = Kind::kBackup;
+    apply_backup_options(lexer.read_options(), command);
   } else if (!lexer.accept_keyword("identify_system")) {
     throw_unsupported(absl::AsciiStrToUpper(lexer.peek_word()));
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -29,6 +30,7 @@ struct ReplicationCommand {
   bool wait_if_active = false;
   Lsn start_lsn = kInvalidLsn;
   decoding::PluginOptions plugin_options;
+  std::set<uint64_t> known_fingerprints;  // Of the files that a backup omits.
 };
 
 // Returns true if `text` starts with the keyword of a replication command, and so is not SQL.

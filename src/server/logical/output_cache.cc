@@ -5,9 +5,9 @@
 #include <atomic>
 #include <deque>
 #include <map>
-#include <mutex>
 
 #include "common/memory_budget.h"
+#include "common/mutex.h"
 
 namespace walshift::server {
 namespace {
@@ -42,15 +42,15 @@ struct OutputCache::Block {
 };
 
 struct OutputCache::SharedState {
-  std::mutex mutex;  // Also serializes the changes to the last block.
-  std::deque<std::shared_ptr<Block>> blocks;
-  Lsn last_lsn = kInvalidLsn;
+  Mutex mutex;  // Also serializes the changes to the last block.
+  std::deque<std::shared_ptr<Block>> blocks GUARDED_BY(mutex);
+  Lsn last_lsn GUARDED_BY(mutex) = kInvalidLsn;
 };
 
 OutputCache::OutputCache(const std::vector<std::string>& format) {
-  static std::mutex mutex;
+  static Mutex mutex;
   static std::map<std::vector<std::string>, std::weak_ptr<SharedState>> states;
-  const std::lock_guard lock(mutex);
+  const LockGuard lock(mutex);
   std::erase_if(states, [](const auto& element) { return element.second.expired(); });
   shared_ = states[format].lock();
   if (!shared_) {
@@ -69,9 +69,10 @@ bool OutputCache::seek_entry(Lsn start_lsn) {
 
 const OutputCache::Entry* OutputCache::find_entry(Lsn start_lsn, WallTime now) {
   while (!seek_entry(start_lsn)) {
-    const std::lock_guard lock(shared_->mutex);
-    const auto block = std::ranges::find_if(
-        shared_->blocks, [&](const auto& each) { return each->get_last_lsn() >= start_lsn; });
+    const LockGuard lock(shared_->mutex);
+    const auto block = std::ranges::find_if(shared_->blocks, [&](const auto& candidate) {
+      return candidate->get_last_lsn() >= start_lsn;
+    });
     if (block == shared_->blocks.end()) {
       return nullptr;
     }
@@ -93,7 +94,7 @@ void OutputCache::add_entry(Lsn start_lsn, const decoding::OutputDependencies& d
   Entry entry{start_lsn, dependencies, std::string(bytes)};
   std::shared_ptr<Block> evicted_block;
 
-  const std::lock_guard lock(shared_->mutex);
+  const LockGuard lock(shared_->mutex);
   if (start_lsn <= shared_->last_lsn) {
     return;
   }

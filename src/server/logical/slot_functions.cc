@@ -24,7 +24,7 @@ node::SlotService& get_slot_service(const FunctionCall& call) {
 }
 
 Row create_logical_slot(const FunctionCall& call) {
-  if (call.session.get_transaction().get_view().write_count != 0) {
+  if (call.session.get_transaction().get_visibility().get_view().write_count != 0) {
     throw Error(sql_state::kActiveSqlTransaction,
                 "cannot create logical replication slot in transaction that has performed writes");
   }
@@ -84,7 +84,7 @@ Value synchronize_slots(const FunctionCall& call) {
 
 // The argument `flush` has no effect, because every message is durable when its commit returns.
 Value emit_message(const FunctionCall& call) {
-  return Value::from_lsn(call.session.get_transaction().emit_message(
+  return Value::from_lsn(call.session.get_transaction().get_writer().emit_message(
       {call[0].get_bool(), call[1].get_text(), call[2].get_bytes()}));
 }
 

@@ -79,8 +79,14 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
   return {.format_options = session.get_format_options(),
           .compile_row_filter = sql::make_row_filter_compiler(session),
           .wal = &session.get_node().get_wal(),
+          .store = &session.get_node().get_database().get_store(),
           .is_cluster_slot = acquisition_.get_slot().scope == slot::Scope::kCluster,
+<<<<<<< HEAD
           .slot_start_lsn = acquisition_.get_slot().start_lsn,
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+          .slot_creation_lsn = acquisition_.get_slot().creation_lsn,
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
           .read_limiter = &cursor_.get_memory(),
           .spill_directory = &session.get_node().get_database().get_spill_directory(),
           .search_path = session.get_search_path(),
@@ -108,6 +114,7 @@ void SlotReader::release_memory() {
 
 std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
                                                               const DecodeFunction& decode_record) {
+  acquisition_.retain_values(std::max(position_.lsn, start_lsn_));
   const auto record = cursor_.read_record(limit_lsn);
   if (!record || record->end_lsn > end_lsn_) {
     return std::nullopt;
@@ -120,7 +127,7 @@ std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
     } else if (record->type == wal::RecordType::kRichTransaction) {
       acquisition_.count_transaction(record->payload.size());
     }
-    decode_record(decoder_, *record);
+    read_slot_wal(acquisition_, [&] { decode_record(decoder_, *record); });
   }
   if (!is_inside_transaction()) {
     position_ = cursor_.get_position();

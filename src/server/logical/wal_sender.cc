@@ -76,6 +76,7 @@ void send_final_output(runtime::Transport& transport, QueuedOutput& output, cons
 
 std::vector<std::string> describe_output_format(const std::string& plugin_name,
                                                 const decoding::PluginOptions& options,
+<<<<<<< HEAD
                                                 Session& session) {
   const Settings& settings = session.get_settings();
   // The text of search_path can contain "$user".
@@ -83,6 +84,20 @@ std::vector<std::string> describe_output_format(const std::string& plugin_name,
   format.insert(format.begin(),
                 {plugin_name, settings.get_text(Setting::kTimeZone),
                  settings.get_text(Setting::kExtraFloatDigits), std::to_string(format.size())});
+||||||| f3cb858 (Restore the tree of 0.2.0)
+                                                const Settings& settings) {
+  std::vector<std::string> format = {plugin_name, settings.get_text(Setting::kTimeZone),
+                                     settings.get_text(Setting::kExtraFloatDigits),
+                                     settings.get_text(Setting::kSearchPath)};
+=======
+                                                const Settings& settings) {
+  std::vector<std::string> format = {plugin_name,
+                                     settings.get_text(Setting::kTimeZone),
+                                     settings.get_text(Setting::kExtraFloatDigits),
+                                     settings.get_text(Setting::kDateStyle),
+                                     settings.get_text(Setting::kIntervalStyle),
+                                     settings.get_text(Setting::kSearchPath)};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const auto& [name, value] : options) {
     format.push_back(name);
     format.push_back(value ? "=" + *value : "");
@@ -130,6 +145,7 @@ class WalSender final : private decoding::MessageSink {
         runtime::check_interrupts();
         check_role();
       }
+      session_.get_node().get_replicator().request_low_lag();
       const bool is_caught_up = decode_batch();
       if (is_caught_up && !is_transaction_partly_sent() && output_.get_unsent_size() == 0) {
         acquisition_.check_primary_contact();
@@ -326,6 +342,7 @@ class WalSender final : private decoding::MessageSink {
     const Lsn limit_lsn = applied_watermark_.get_lsn();
     const Lsn batch_end_lsn = reader_.get_lsn() + kBatchSize;
     Lsn record_start_lsn = reader_.get_lsn();
+    Lsn output_end_lsn = kInvalidLsn;
     const SlotReader::DecodeFunction decode_record = [this](decoding::Decoder& decoder,
                                                             const wal::Record& record) {
       write_record(decoder, record);
@@ -338,12 +355,16 @@ class WalSender final : private decoding::MessageSink {
           *type == wal::RecordType::kRichTransaction || *type == wal::RecordType::kCommit;
       queued_record_lsn_ =
           output_.is_backlogged() ? std::min(queued_record_lsn_, record_start_lsn) : kMaxLsn;
+      output_end_lsn = has_transaction_output_ ? reader_.get_lsn() : output_end_lsn;
       update_restart_points(std::exchange(record_start_lsn, reader_.get_lsn()));
       if (reader_.get_lsn() >= batch_end_lsn || output_.is_backlogged()) {
         break;
       }
     }
     status_.sent_lsn = reader_.get_lsn();
+    if (output_end_lsn != kInvalidLsn) {
+      sample_lags(output_end_lsn);
+    }
     return reader_.get_lsn() >= limit_lsn;
   }
 
@@ -463,6 +484,23 @@ class WalSender final : private decoding::MessageSink {
     }
   }
 
+  // A consumer has no reason to confirm records that it received nothing for, so they are no lag.
+  void sample_lags(Lsn output_end_lsn) {
+    const LockGuard lock(session_.get_status().mutex);
+    for (auto* meter : {&status_.write_lag, &status_.flush_lag, &status_.replay_lag}) {
+      meter->add_sample(output_end_lsn);
+    }
+  }
+
+  void record_reply() {
+    const TimePoint now = get_monotonic_time();
+    const LockGuard lock(session_.get_status().mutex);
+    status_.reply_time = get_wall_time();
+    status_.write_lag.add_report(status_.write_lsn, now);
+    status_.flush_lag.add_report(status_.flush_lsn, now);
+    status_.replay_lag.add_report(status_.replay_lsn, now);
+  }
+
   void read_feedback(std::string_view body) {
     protocol::MessageReader reader(body);
     const char type = reader.read_fixed<char>();
@@ -474,6 +512,7 @@ class WalSender final : private decoding::MessageSink {
           std::max(confirmed_lsn_,
                    std::min<Lsn>({status_.flush_lsn, reader_.get_lsn(), queued_record_lsn_}));
       reader.read_big_endian<WallTime>();
+      record_reply();
       is_keepalive_requested_ |= reader.read_fixed<bool>();
     } else if (type != kHotStandbyFeedback) {
       throw Error(sql_state::kProtocolViolation, "invalid feedback message type {}", int{type})

@@ -5,9 +5,14 @@
 #include "common/memory_budget.h"
 #include "common/resident_memory.h"
 #include "node/node.h"
+<<<<<<< HEAD
 #include "runtime/certificate.h"
 #include "server/http/credentials.h"
 #include "server/session/session.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+#include "runtime/certificate.h"
+=======
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::server {
 namespace {
@@ -58,10 +63,11 @@ std::string get_client_address(const Configuration& configuration) {
   return format_address(address);
 }
 
-RelayService::RelayService(const Configuration& configuration, node::Node& node,
+RelayService::RelayService(const SettingService& settings, node::Node& node,
                            const SessionRegistry& sessions, runtime::EventLoop& loop)
-    : client_address_(get_client_address(configuration)),
+    : client_address_(get_client_address(settings.get_configuration())),
       node_(node),
+<<<<<<< HEAD
       sessions_(sessions),
       member_tls_(runtime::load_certificate_directory(configuration.certificate_directory)),
       token_authority_(read_secret_file(configuration.peer_secret_file),
@@ -70,6 +76,14 @@ RelayService::RelayService(const Configuration& configuration, node::Node& node,
                         [this] { start_relaying().router.request_statuses(); }},
                        read_alternate_secret(configuration)),
       crash_notifier_(token_authority_, sessions),
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      member_tls_(runtime::load_certificate_directory(configuration.certificate_directory)),
+      token_authority_(read_secret_file(configuration.peer_secret_file),
+                       configuration.system_identifier),
+=======
+      member_tls_(settings.get_member_tls()),
+      token_authority_(settings.get_peer_secret(), settings.get_configuration().system_identifier),
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       demotion_policy_(node, sessions, loop),
       router_(loop, {[this] { return list_member_addresses(); }, [this] { return member_tls_; },
                      protocol::LinkSecurity::kMemberCertificate,
@@ -150,8 +164,14 @@ bool RelayService::prepare_switchover() {
 
 void RelayService::handle_writable_term_change() {
   demotion_policy_.handle_writable_term_change();
+<<<<<<< HEAD
   const std::lock_guard guard(mutex_);
   term_change_count_.advance_to(term_change_count_.get_lsn() + 1);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard guard(mutex_);
+=======
+  const LockGuard guard(mutex_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::ranges::for_each(links_, &gateway::Link::request_status);
 }
 
@@ -190,11 +210,11 @@ void RelayService::serve_link(protocol::Connection& connection,
   const auto link = std::make_shared<gateway::Link>(connection.get_transport().get_peer_address(),
                                                     request.version);
   {
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     links_.insert(link.get());
   }
   const absl::Cleanup remove_link = [&] {
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     links_.erase(link.get());
   };
   TimePoint address_time;
@@ -268,12 +288,20 @@ void RelayService::end_replication_streams() {
 }
 
 void RelayService::close_links() {
+<<<<<<< HEAD
   end_replication_streams();
   {
     const std::lock_guard guard(mutex_);
     std::ranges::for_each(links_, &gateway::Link::close);
   }
   revocation_file_.wait_until_saved();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard guard(mutex_);
+  std::ranges::for_each(links_, &gateway::Link::close);
+=======
+  const LockGuard guard(mutex_);
+  std::ranges::for_each(links_, &gateway::Link::close);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace walshift::server

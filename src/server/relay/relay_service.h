@@ -2,14 +2,21 @@
 
 #include <set>
 
+#include "common/mutex.h"
 #include "gateway/relay.h"
 #include "runtime/handshake_queue.h"
 #include "server/relay/crash_notifier.h"
 #include "server/relay/demotion_policy.h"
 #include "server/relay/revocation_file.h"
 #include "server/relay/token_authority.h"
+<<<<<<< HEAD
 #include "server/settings/configuration.h"
 #include "sql/engine/text_store.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+#include "server/settings/configuration.h"
+=======
+#include "server/settings/setting_service.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::server {
 
@@ -27,8 +34,8 @@ class RelayService {
       std::function<void(std::shared_ptr<gateway::LinkStream>, std::shared_ptr<LinkState>)>;
 
   // The arguments must outlive it, and `loop` must be stopped first.
-  RelayService(const Configuration& configuration, node::Node& node,
-               const SessionRegistry& sessions, runtime::EventLoop& loop);
+  RelayService(const SettingService& settings, node::Node& node, const SessionRegistry& sessions,
+               runtime::EventLoop& loop);
 
   // For NodeOptions.
   bool prepare_switchover();
@@ -86,8 +93,8 @@ class RelayService {
   RevocationFile revocation_file_;
   std::atomic<bool> is_memory_exhausted_ = false;
 
-  std::mutex mutex_;
-  std::set<gateway::Link*> links_;
+  Mutex mutex_;
+  std::set<gateway::Link*> links_ GUARDED_BY(mutex_);
 };
 
 // Returns the address at which other machines reach the node's client port.

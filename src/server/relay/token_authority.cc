@@ -30,6 +30,7 @@ std::string sign_contents(std::string_view key, std::string_view purpose,
 
 }  // namespace
 
+<<<<<<< HEAD
 TokenAuthority::TokenAuthority(std::string_view peer_secret, uint64_t system_identifier,
                                Callbacks callbacks, std::string_view alternate_secret)
     : callbacks_(std::move(callbacks)) {
@@ -57,14 +58,36 @@ std::string TokenAuthority::sign_token(SessionIdentity identity, WallTime now) c
   const std::string contents =
       codec::encode(identity, std::max(callbacks_.get_cluster_version(), kFormatVersion2));
   return compute_hmac_sha256(keys_.front(), contents) + contents;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+TokenAuthority::TokenAuthority(std::string_view peer_secret, uint64_t system_identifier)
+    : key_(compute_hmac_sha256(peer_secret, fmt::format("resumption {}", system_identifier))) {}
+=======
+TokenAuthority::TokenAuthority(RotatingSecret peer_secret, uint64_t system_identifier)
+    : peer_secret_(std::move(peer_secret)),
+      key_label_(fmt::format("resumption {}", system_identifier)) {}
+
+std::string TokenAuthority::compute_signature(std::string_view secret,
+                                              std::string_view contents) const {
+  return compute_hmac_sha256(compute_hmac_sha256(secret, key_label_), contents);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 SessionIdentity TokenAuthority::verify_token(std::string_view token) const {
   const std::string_view signature = token.substr(0, kSignatureSize);
   token.remove_prefix(signature.size());
+<<<<<<< HEAD
   if (std::ranges::none_of(keys_, [&](const std::string& key) {
         return are_secrets_equal(signature, compute_hmac_sha256(key, token));
       })) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if (!are_secrets_equal(signature, compute_hmac_sha256(key_, token))) {
+=======
+  // Relays hold the tokens of a replaced secret until they renew them.
+  if (std::ranges::none_of(peer_secret_.list_values(kTokenLifetime),
+                           [&](const std::string& secret) {
+                             return are_secrets_equal(signature, compute_signature(secret, token));
+                           })) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     throw_invalid_token("has an invalid signature");
   }
   auto identity = codec::decode<SessionIdentity>(token, "a token", sql_state::kProtocolViolation);
@@ -157,7 +180,7 @@ TokenAuthority::Attachment::Attachment(TokenAuthority& authority, SessionIdentit
                                        runtime::Transport& transport)
     : authority_(authority), identity_(std::move(identity)), transport_(transport) {
   for (;; runtime::sleep_for(1ms, runtime::Interrupts::kFatalOnly)) {
-    const std::lock_guard guard(authority_.mutex_);
+    const LockGuard guard(authority_.mutex_);
     authority_.remove_expired_entries_unlocked();
     Entry& entry = authority_.entries_[identity_.session_id];
     if (identity_.generation < entry.min_generation) {
@@ -176,7 +199,7 @@ TokenAuthority::Attachment::Attachment(TokenAuthority& authority, SessionIdentit
 }
 
 TokenAuthority::Attachment::~Attachment() {
-  const std::lock_guard guard(authority_.mutex_);
+  const LockGuard guard(authority_.mutex_);
   Entry& entry = authority_.entries_.at(identity_.session_id);
   entry.attachment = nullptr;
   entry.expiry_time = make_deadline(kRevocationLifetime);
@@ -186,13 +209,44 @@ TokenAuthority::Attachment::~Attachment() {
 }
 
 std::string TokenAuthority::Attachment::issue_token(Term term, WallTime now) {
+<<<<<<< HEAD
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  {
+    const std::lock_guard guard(authority_.mutex_);
+    authority_.entries_.at(identity_.session_id).min_generation = identity_.generation;
+  }
+=======
+  {
+    const LockGuard guard(authority_.mutex_);
+    authority_.entries_.at(identity_.session_id).min_generation = identity_.generation;
+  }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   identity_.term = std::max(identity_.term, term);
+<<<<<<< HEAD
   return authority_.sign_token(identity_, now);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  identity_.expiry_time = now + kTokenLifetime / 1us;
+  const std::string contents = codec::encode(identity_, kFormatVersion2);
+  return compute_hmac_sha256(authority_.key_, contents) + contents;
+=======
+  identity_.expiry_time = now + kTokenLifetime / 1us;
+  const std::string contents = codec::encode(identity_, kFormatVersion2);
+  return authority_.compute_signature(authority_.peer_secret_.list_values().front(), contents) +
+         contents;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void TokenAuthority::Attachment::revoke_tokens() {
+<<<<<<< HEAD
   authority_.add_revocation(
       {identity_.session_id, UINT64_MAX, get_wall_time() + kRevocationLifetime / 1us});
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard guard(authority_.mutex_);
+  authority_.entries_.at(identity_.session_id).min_generation = UINT64_MAX;
+=======
+  const LockGuard guard(authority_.mutex_);
+  authority_.entries_.at(identity_.session_id).min_generation = UINT64_MAX;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace walshift::server

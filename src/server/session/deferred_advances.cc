@@ -45,7 +45,7 @@ void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, slot::Slo
         call.receivers.push_back({portal, portal->watch_end()});
       }
     }
-    call.initial_write_count = session_.get_transaction().get_view().write_count;
+    call.initial_write_count = session_.get_transaction().get_visibility().get_view().write_count;
     calls_.push_back(std::move(call));
     // A client that has vanished must not keep the slot.
     session_.get_connection().get_transport().set_output_timeout(
@@ -98,7 +98,8 @@ slot::Slot DeferredAdvances::preview_slot(slot::Slot slot) {
 }
 
 bool DeferredAdvances::Call::has_unfetched_rows() const {
-  return std::ranges::any_of(receivers, [](const Receiver& each) { return !*each.is_at_end; });
+  return std::ranges::any_of(receivers,
+                             [](const Receiver& receiver) { return !*receiver.is_at_end; });
 }
 
 void DeferredAdvances::update_write_counts() {

@@ -3,8 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "server/session/session.h"
+<<<<<<< HEAD
 #include "sql/access/privileges.h"
 #include "transaction/database.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "sql/executor/stored_cursor.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "types/text.h"
 
 namespace walshift::server {
@@ -83,7 +88,31 @@ PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
 PreparedStatement::PreparedStatement(sql::PlanPtr plan, std::string_view text)
     : text_prefix_(types::get_byte_prefix(text, Session::kMaxPublishedQuerySize)),
       plan_(std::move(plan)) {
-  adopt_plan();
+  refresh_plan_properties();
+}
+
+PreparedStatement::PreparedStatement(sql::ParameterizedPlan prepared, std::string_view text,
+                                     types::TimeZone zone)
+    : PreparedStatement(std::move(prepared.plan), text) {
+  template_source_ =
+      std::make_unique<TemplateSource>(std::string(text), std::move(prepared.parameters), zone);
+}
+
+// Under another catalog, the literals can have other types and values.
+void PreparedStatement::replace_template(Session& session) {
+  sql::PlanPtr plan = session.get_engine().prepare(
+      session.parse_statements(template_source_->text).at(0), {}, session, template_source_->zone);
+  sql::check_same_columns(&plan->get_result_columns(), &plan_->get_result_columns());
+  plan_ = std::move(plan);
+  template_source_.reset();
+  refresh_plan_properties();
+  session.get_statements().record_new_plan(*this);
+}
+
+std::string PreparedStatement::describe_plan() const {
+  return template_source_ ? sql::SavedPlan::describe_source(*plan_, template_source_->text, {},
+                                                            template_source_->zone)
+                          : sql::SavedPlan::describe_plan(*plan_);
 }
 
 void PreparedStatement::prepare_plan(Session& session, const sql::Statement& statement,
@@ -99,10 +128,10 @@ void PreparedStatement::prepare_plan(Session& session, const sql::Statement& sta
     session.get_request_memory().reserve_for_plan(size);
     plan_ = session.get_engine().prepare(statement, parameter_oids, session, literal_zone);
   }
-  adopt_plan();
+  refresh_plan_properties();
 }
 
-void PreparedStatement::adopt_plan() {
+void PreparedStatement::refresh_plan_properties() {
   root_ = plan_->get_statement().root.get();
   is_select_ = plan_->returns_rows() && root_->has_type("SelectStmt");
 }
@@ -155,11 +184,15 @@ std::string_view PreparedStatement::get_public_text() const {
   if (!is_empty() && root_->has_type("AlterRoleStmt")) {
     return "ALTER ROLE <redacted>";
   }
+  if (utility_ != nullptr && (*root_)["conninfo"]) {
+    return root_->has_type("CreateSubscriptionStmt") ? "CREATE SUBSCRIPTION <redacted>"
+                                                     : "ALTER SUBSCRIPTION <redacted>";
+  }
   return !text_prefix_.empty() ? text_prefix_ : get_text();
 }
 
 const std::vector<types::Type>& PreparedStatement::get_parameter_types() const {
-  return plan_ ? plan_->get_parameter_types() : utility_parameter_types_;
+  return plan_ && !template_source_ ? plan_->get_parameter_types() : utility_parameter_types_;
 }
 
 std::optional<types::TimeZone> PreparedStatement::get_literal_zone() const {
@@ -182,6 +215,7 @@ void PreparedStatement::check_transaction_state(Session& session) const {
   }
 }
 
+<<<<<<< HEAD
 bool PreparedStatement::is_prepared_by_current_statement(const Session& session) const {
   return preparation_time_ == session.get_statement_start_time();
 }
@@ -200,6 +234,13 @@ void PreparedStatement::refresh_catalog_for_parameters(Session& session) const {
 CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters,
                                          bool is_described) {
   if (parameters.size() != get_parameter_types().size()) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters) {
+  if (parameters.size() != get_parameter_types().size()) {
+=======
+CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters) {
+  if (parameters.size() < get_parameter_types().size()) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     throw Error(sql_state::kUndefinedParameter, "there is no parameter ${}",
                 get_parameter_types().size());
   }
@@ -214,7 +255,20 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
     if (root_->has_type("LockStmt") && !session.get_transaction_block().is_in_block()) {
       throw make_no_block_error("LOCK TABLE");
     }
+<<<<<<< HEAD
     wait_for_current_state(session);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    session.wait_for_lease();
+=======
+    session.wait_for_lease();
+    if (template_source_) {
+      if (sql::Engine::is_plan_current(*plan_, session)) {
+        parameters = template_source_->literals;
+      } else {
+        replace_template(session);
+      }
+    }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     session.get_request_memory().begin_execution(*plan_);
     // A standby has no lock that would keep replay from changing the columns since the Parse
     // message.
@@ -225,7 +279,7 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
     // The engine can replace the plan before it throws.
     const absl::Cleanup plan_update = [&, old_plan = plan_.get()] {
       if (plan_.get() != old_plan) [[unlikely]] {
-        adopt_plan();
+        refresh_plan_properties();
         session.get_statements().record_new_plan(*this);
       }
     };
@@ -303,17 +357,26 @@ void Portal::start(Session& session, bool is_described) {
         ? *abort_error_
         : Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run after it failed");
   }
+<<<<<<< HEAD
   if (!cursor_) {
     run_step(
         [&] { cursor_ = statement_->open_cursor(session, std::move(parameters_), is_described); });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if (!cursor_) {
+    run_step([&] { cursor_ = statement_->open_cursor(session, std::move(parameters_)); });
+=======
+  if (!is_started()) {
+    run_step([&] { cursor_ = statement_->open_cursor(session, std::move(parameters_)); });
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 }
 
 std::optional<std::span<const types::Value>> Portal::fetch_row() {
   bool has_row = std::exchange(has_prefetched_row_, false);
-  if (!has_row) {
+  if (!has_row && !final_tag_) {
     run_step([&] { has_row = cursor_->fetch_row(); });
   }
+  is_on_row_ = has_row;
   if (!has_row && is_at_end_ != nullptr) {
     *is_at_end_ = true;
   }
@@ -329,14 +392,29 @@ std::shared_ptr<const bool> Portal::watch_end() {
 
 void Portal::detect_end(Session& session) {
   if (is_at_end_ != nullptr) {
+    const bool was_on_row = is_on_row_;
     has_prefetched_row_ = fetch_row().has_value();
+    is_on_row_ = was_on_row;
     session.get_row_memory().reset();  // Other consumers must not wait for an idle client.
   }
 }
 
+void Portal::store_rows(Session& session) {
+  if (cursor_ != nullptr && !has_failed_) {
+    run_step([&] {
+      cursor_ = std::make_unique<sql::StoredCursor>(
+          *cursor_, std::exchange(has_prefetched_row_, false), session);
+    });
+    session.get_row_memory().reset();
+  } else {
+    cursor_.reset();
+  }
+  release_statement();
+}
+
 std::optional<std::string> Portal::execute(Session& session, uint64_t max_row_count) {
   statement_->check_transaction_state(session);
-  const bool is_resumed = cursor_ != nullptr;
+  const bool is_resumed = cursor_ != nullptr || final_tag_;
   if (is_resumed && statement_->find_result_columns() == nullptr) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "portal has already run to completion");
   }
@@ -373,7 +451,10 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
       return std::nullopt;
     }
   }
-  std::string tag = cursor_->get_command_tag();
+  if (!final_tag_) {
+    final_tag_ = cursor_->get_command_tag();
+  }
+  std::string tag = *final_tag_;
   if (const size_t separator = tag.rfind(' '); is_resumed && separator != std::string::npos) {
     // The tag counts only the rows of the last Execute message.
     tag.replace(separator + 1, std::string::npos, std::to_string(row_count));
@@ -381,10 +462,10 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
   if (memory.has_grants() && statement_->get_plan()) [[unlikely]] {
     session.get_transaction().end_large_statement();
   }
+  cursor_.reset();
   // The caller still has to ask whether the statement needs its own transaction.
   if ((get_memory_size() > kMaxUnchargedStatementSize || memory.has_grants()) &&
       !statement_->needs_own_transaction()) {
-    cursor_ = std::make_unique<sql::MaterializedCursor>(tag);
     release_statement();
   }
   return tag;
@@ -399,6 +480,7 @@ void Portal::abort(Error error) {
   abort_error_ = std::make_unique<Error>(std::move(error));
   has_failed_ = true;
   cursor_.reset();
+  final_tag_.reset();
   parameters_ = types::Row();
   release_statement();
 }

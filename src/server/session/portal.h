@@ -47,6 +47,9 @@ class PreparedStatement {
                     std::span<const Oid> parameter_oids = {}, const Utility* utility = nullptr,
                     std::optional<types::TimeZone> literal_zone = std::nullopt);
 
+  // For a Parse message without parameters. `prepared` is the template of `text`.
+  PreparedStatement(sql::ParameterizedPlan prepared, std::string_view text, types::TimeZone zone);
+
   // If `plan` has parameters instead of the literals of a simple query, `text` is that query.
   explicit PreparedStatement(sql::PlanPtr plan, std::string_view text = {});
 
@@ -80,6 +83,9 @@ class PreparedStatement {
   // Null for a utility statement. open_cursor replaces an outdated plan.
   const sql::PlanPtr& get_plan() const { return plan_; }
 
+  // Like SavedPlan::describe_plan. Requires a plan.
+  std::string describe_plan() const;
+
   // Omits a resident plan, which is charged elsewhere.
   size_t get_memory_size() const;
 
@@ -91,11 +97,27 @@ class PreparedStatement {
   void set_name(std::string_view name) { name_ = name; }
 
  private:
+  // The statement that the client sent, while plan_ is its template.
+  struct TemplateSource {
+    std::string text;
+    types::Row literals;
+    types::TimeZone zone;
+  };
+
+  void replace_template(Session& session);
   void prepare_plan(Session& session, const sql::Statement& statement,
+<<<<<<< HEAD
                     std::span<const Oid> parameter_oids,
                     std::optional<types::TimeZone> literal_zone);
   void adopt_plan();
   bool is_prepared_by_current_statement(const Session& session) const;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+                    std::span<const Oid> parameter_oids);
+  void adopt_plan();
+=======
+                    std::span<const Oid> parameter_oids);
+  void refresh_plan_properties();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   std::string name_;
   std::string text_prefix_;          // Replaces the text of plan_ or utility_statement_.
@@ -103,6 +125,7 @@ class PreparedStatement {
   bool is_select_ = false;
   WallTime preparation_time_ = 0;  // The start of the statement that made plan_.
   sql::PlanPtr plan_;
+  std::unique_ptr<TemplateSource> template_source_;
   const Utility* utility_ = nullptr;
   sql::Statement utility_statement_;
   size_t utility_size_ = 0;
@@ -148,8 +171,16 @@ class Portal {
   void write_description(std::string& output) const;
 
   // Starts the execution unless it has started. Throws 55000 after an earlier failure.
+<<<<<<< HEAD
   void start(Session& session, bool is_described = true);
   bool is_started() const { return cursor_ != nullptr || has_failed_; }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  void start(Session& session);
+  bool is_started() const { return cursor_ != nullptr || has_failed_; }
+=======
+  void start(Session& session);
+  bool is_started() const { return cursor_ != nullptr || final_tag_ || has_failed_; }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // True during start and fetch_row.
   bool is_running() const { return is_running_; }
@@ -159,6 +190,12 @@ class Portal {
 
   // Call it when a row limit is reached. After watch_end, it finds out whether a row remains.
   void detect_end(Session& session);
+
+  // Stores the remaining rows, so that the portal can outlive its transaction.
+  void store_rows(Session& session);
+
+  // False before the first row and after the last.
+  bool is_on_row() const { return is_on_row_; }
 
   // Returns nullopt after the last row. Requires start.
   std::optional<std::span<const types::Value>> fetch_row();
@@ -186,9 +223,12 @@ class Portal {
   Formats result_formats_;
   size_t parameter_size_;
   CursorPtr cursor_;
+  // Replaces the cursor after its last row, so that the cursor is freed while it is in the cache.
+  std::optional<std::string> final_tag_;
   std::unique_ptr<Error> abort_error_;
   bool has_failed_ = false;
   bool is_running_ = false;
+  bool is_on_row_ = false;
   bool has_prefetched_row_ = false;
   std::shared_ptr<bool> is_at_end_;  // Null before watch_end.
 };

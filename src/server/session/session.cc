@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "common/activity_counters.h"
+#include "common/log.h"
 #include "node/node.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/queued_output.h"
+#include "server/settings/set_syntax.h"
 #include "sql/access/privileges.h"
 #include "transaction/database.h"
 #include "types/text.h"
@@ -43,6 +46,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
   status_.can_move = has_movable_state();
   server_.sessions.add_session(status_, get_node().get_node_id(),
                                settings_.get_number(Setting::kMaxConnections));
+  count_activity(Activity::kSessions);
 }
 
 Session::~Session() {
@@ -91,7 +95,17 @@ bool Session::is_superuser() const {
 }
 
 bool Session::can_read_setting(Setting setting) const {
+<<<<<<< HEAD
   return !is_superuser_only(setting) || is_superuser();
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  return (setting != Setting::kDataDirectory && setting != Setting::kSslCertFile &&
+          setting != Setting::kSslKeyFile) ||
+         is_superuser();
+=======
+  return (setting != Setting::kDataDirectory && setting != Setting::kSslCertFile &&
+          setting != Setting::kSslKeyFile && setting != Setting::kWalArchiveDirectory) ||
+         is_superuser();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void Session::refresh_primary_term() { set_primary_term(get_node().get_writable_term()); }
@@ -144,6 +158,7 @@ bool Session::has_movable_state() const {
   // A replication connection moves only to reach the primary after a login on a standby.
   return (!status_.is_replication || (relay_ != nullptr && status_.statement_start_time == 0)) &&
          !transaction_block_.has_session_locks() && !has_used_local_slot_ &&
+         !statements_.has_holdable_portals() &&
          !(has_created_temporary_slot_ &&
            std::ranges::any_of(get_node().get_slot_service().list_applied_slots(), is_own_slot));
 }
@@ -170,12 +185,11 @@ void Session::import_settings(std::string_view bytes) {
     const std::string text(reader.read_string());
     if (!is_default) {
       assign_setting(name, text, /*is_local=*/false);
-    } else if (const Setting setting = resolve_setting(name); setting == Setting::kRole) {
-      settings_.set_default_value(setting,
+    } else if (server::find_setting(name) == Setting::kRole) {
+      settings_.set_default_value(Setting::kRole,
                                   resolve_role(*get_node().get_database().get_catalog(), text));
     } else {
-      check_user_setting(setting);
-      settings_.set_default(setting, text);
+      settings_.set_user_default(name, text);
     }
   }
   settings_.end_transaction(/*is_committed=*/true);
@@ -221,7 +235,7 @@ void Session::begin_statement() {
     status_.state.store(SessionState::kActive, std::memory_order_relaxed);
     refresh_settings();
   }
-  if (const Duration timeout = settings_.get_duration(Setting::kStatementTimeout); timeout > 0ms) {
+  if (const Duration timeout = get_statement_settings().statement_timeout; timeout > 0ms) {
     status_.task->set_statement_deadline(make_deadline(timeout));
   }
   status_.statement_start_time.store(get_wall_time(), std::memory_order_relaxed);
@@ -235,17 +249,33 @@ void Session::begin_statement() {
   }
 }
 
+void Session::record_statement_duration() {
+  const WallTime now = get_wall_time();
+  const int64_t microseconds = std::max<int64_t>(now - get_statement_start_time(), 0);
+  status_.statement_end_time.store(now, std::memory_order_relaxed);
+  count_activity(Activity::kActiveMicroseconds, microseconds);
+  const int64_t min_milliseconds = settings_.get_default(Setting::kLogMinDurationStatement).number;
+  if (min_milliseconds >= 0 && microseconds >= min_milliseconds * 1000) [[unlikely]] {
+    log_info("session {} of {}: duration: {:.3f} ms  statement: {}", status_.process_id,
+             status_.user_name, static_cast<double>(microseconds) / 1000,
+             read_as_only_writer(status_.query));
+  }
+}
+
 void Session::end_statement() {
   is_statement_active_ = false;
+  if (std::exchange(has_published_query_, false)) {
+    record_statement_duration();
+  }
   status_.task->set_statement_deadline(kNoDeadline);
-  if (status_.is_cancellation_disabled) {  // Only this task writes it.
-    const std::lock_guard lock(status_.mutex);
+  if (read_as_only_writer(status_.is_cancellation_disabled)) {
+    const LockGuard lock(status_.mutex);
     status_.is_cancellation_disabled = false;
   }
 }
 
 void Session::disable_cancellation() {
-  const std::lock_guard lock(status_.mutex);
+  const LockGuard lock(status_.mutex);
   status_.is_cancellation_disabled = true;
   status_.task->clear_interrupts();
 }
@@ -256,7 +286,8 @@ std::vector<sql::Statement> Session::parse_statements(std::string_view text) {
 }
 
 void Session::publish_query(std::string_view text) {
-  const std::lock_guard lock(status_.mutex);
+  has_published_query_ = !status_.is_replication;  // A stream is no slow statement.
+  const LockGuard lock(status_.mutex);
   status_.query = types::get_byte_prefix(text, kMaxPublishedQuerySize);
 }
 
@@ -271,6 +302,8 @@ SettingValue Session::get_setting_value(Setting setting) const {
                                  status_.primary_term == 0 && relay_ == nullptr ? "on" : "off");
     case Setting::kIsSuperuser:
       return parse_setting_value(setting, is_superuser() ? "on" : "off");
+    case Setting::kMaxWalSenders:
+      return settings_.get_value(Setting::kMaxConnections);
     case Setting::kTransactionIsolation:
       return parse_setting_value(setting, transaction_block_.get_isolation_level());
     case Setting::kTransactionReadOnly:
@@ -295,6 +328,18 @@ void Session::set_setting(std::string_view name, std::string_view value, bool is
   assign_setting(name, value, is_local);
 }
 
+std::pair<std::string, std::optional<std::string>> Session::parse_default_setting(
+    const sql::Node& statement) const {
+  const std::string& name = statement["name"].get_string();
+  const std::optional<std::string> text = get_assigned_text(*this, statement);
+  if (text) {
+    Settings().set_user_default(name, *text);
+  }
+  return {is_custom_setting_name(name) ? types::convert_to_lower(name)
+                                       : std::string(get_definition(resolve_setting(name)).name),
+          text};
+}
+
 void Session::assign_setting(std::string_view name, std::optional<std::string_view> text,
                              bool is_local) {
   if (is_acting_as_owner()) {
@@ -307,7 +352,8 @@ void Session::assign_setting(std::string_view name, std::optional<std::string_vi
                         settings_.get_memory_size() + name.size() + 2 * text->size(), "settings");
   }
   if (is_custom_setting_name(name)) {
-    settings_.set_value(settings_.define_custom_setting(name), {std::string(text.value_or(""))},
+    const Setting setting = settings_.define_custom_setting(name);
+    settings_.set_value(setting, {std::string(text.value_or(settings_.get_default(setting).text))},
                         is_local);
     return;
   }
@@ -320,7 +366,8 @@ void Session::assign_setting(std::string_view name, std::optional<std::string_vi
     throw Error(sql_state::kFeatureNotSupported, "parameter \"{}\" cannot be reset",
                 get_definition(setting).name);
   }
-  SettingValue value = text ? parse_setting_value(setting, *text) : settings_.get_default(setting);
+  SettingValue value =
+      text ? settings_.parse_value(setting, *text) : settings_.get_default(setting);
   if (setting == Setting::kRole && text) {
     value = resolve_role(*get_transaction().get_newest_catalog(), value.text);
   }
@@ -360,9 +407,33 @@ void Session::apply_settings() {
       types::TimeZone::parse_setting(settings_.get_text(Setting::kTimeZone)).value();
   format_options_.extra_float_digits =
       static_cast<int>(settings_.get_number(Setting::kExtraFloatDigits));
+  format_options_.datetime_style = types::parse_date_style(
+      settings_.get_text(Setting::kDateStyle),
+      {.interval =
+           static_cast<types::IntervalStyle>(settings_.get_number(Setting::kIntervalStyle))});
   transaction_block_.apply_lock_timeout();
-  const std::lock_guard lock(status_.mutex);
+  const LockGuard lock(status_.mutex);
   status_.application_name = settings_.get_text(Setting::kApplicationName);
+}
+
+void Session::copy_statement_settings() {
+  statement_settings_version_ = settings_.get_version();
+  statement_settings_ = {
+      .statement_timeout = settings_.get_duration(Setting::kStatementTimeout),
+      .lock_timeout = settings_.get_duration(Setting::kLockTimeout),
+      .idle_in_transaction_timeout =
+          settings_.get_duration(Setting::kIdleInTransactionSessionTimeout),
+      .default_isolation_level =
+          parse_isolation_level(settings_.get_text(Setting::kDefaultTransactionIsolation)),
+      .is_read_only_by_default = settings_.get_number(Setting::kDefaultTransactionReadOnly) != 0};
+}
+
+void Session::prefetch_state() {
+  connection_.prefetch_state();
+  statements_.prefetch_state();
+  prefetch_bytes(read_as_only_writer(status_.query).data(), 2 * kCacheLineSize);
+  prefetch_bytes(search_path_.data(), kCacheLineSize);
+  transaction_block_.prefetch_state();
 }
 
 void Session::report_changed_settings() {
@@ -405,6 +476,7 @@ void Session::send_ready_for_query() {
   if (relay_ != nullptr) {
     relay_->write_resume_point(/*is_skipping_until_sync=*/false);
   }
+  status_.task->yield_to_batch();
   connection_.flush();
   connection_.shrink_buffers();
   if (status_.can_move != has_movable_state()) [[unlikely]] {

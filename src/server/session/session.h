@@ -28,6 +28,7 @@ namespace walshift::server {
 
 class DeferredAdvances;
 class RelayService;
+class SubscriptionService;
 
 // What all sessions of a node share. It outlives them.
 struct ServerContext {
@@ -38,6 +39,7 @@ struct ServerContext {
   SettingService& settings;
   DurationHistogram& commit_durations;
   RelayService& relay;
+  SubscriptionService& subscriptions;
 };
 
 // What the client asked for in its startup packet.
@@ -54,6 +56,15 @@ struct SessionOptions {
   int32_t cancel_process_id = 0;
   std::optional<runtime::Address> client_address;
   bool is_relayed_by_node = false;
+};
+
+// The settings that every statement reads.
+struct StatementSettings {
+  Duration statement_timeout{};
+  Duration lock_timeout{};
+  Duration idle_in_transaction_timeout{};
+  transaction::IsolationLevel default_isolation_level{};
+  bool is_read_only_by_default = false;
 };
 
 // The state of one authenticated connection. Only its own task uses it.
@@ -75,6 +86,16 @@ class Session final : public sql::SessionContext {
   SessionStatus& get_status() { return status_; }
   SessionMemory& get_memory() { return memory_; }
   RequestMemory& get_request_memory() { return request_memory_; }
+
+  const StatementSettings& get_statement_settings() {
+    if (statement_settings_version_ != settings_.get_version()) [[unlikely]] {
+      copy_statement_settings();
+    }
+    return statement_settings_;
+  }
+
+  // For Task::set_prefetcher.
+  void prefetch_state();
 
   // Like Engine::parse_statements, with a reservation in get_request_memory.
   std::vector<sql::Statement> parse_statements(std::string_view text);
@@ -183,6 +204,8 @@ class Session final : public sql::SessionContext {
   bool is_in_transaction_block() const override { return transaction_block_.is_in_block(); }
   std::optional<std::string> find_setting(std::string_view name) const override;
   void set_setting(std::string_view name, std::string_view value, bool is_local) override;
+  std::pair<std::string, std::optional<std::string>> parse_default_setting(
+      const sql::Node& statement) const override;
   const std::vector<std::string>& get_search_path() const override { return search_path_; }
   const types::FormatOptions& get_format_options() const override { return format_options_; }
   Oid get_session_role_oid() const override { return role_oid_; }
@@ -214,7 +237,9 @@ class Session final : public sql::SessionContext {
  private:
   // Returns the value of the setting "role" for `name`. Its number is the OID, or 0 for "none".
   SettingValue resolve_role(const catalog::Catalog& catalog, const std::string& name) const;
+  void copy_statement_settings();
   void refresh_primary_term();
+  void record_statement_duration();
   void set_primary_term(Term term);
   void report_changed_settings();
   void flush_granted_row(sql::Cursor& cursor);
@@ -224,6 +249,7 @@ class Session final : public sql::SessionContext {
   std::shared_ptr<void> row_memory_;
   SessionStatus status_;
   bool is_statement_active_ = false;
+  bool has_published_query_ = false;  // In the current statement.
   bool has_created_temporary_slot_ = false;
   bool has_used_local_slot_ = false;
   bool is_relayed_by_node_ = false;
@@ -238,6 +264,8 @@ class Session final : public sql::SessionContext {
   SessionMemory::Charge settings_charge_;
   uint64_t node_settings_version_ = 0;
   uint64_t applied_settings_version_ = 0;
+  uint64_t statement_settings_version_ = 0;
+  StatementSettings statement_settings_;
   Oid role_oid_ = kInvalidOid;
   std::string role_name_;
   std::vector<std::string> search_path_;

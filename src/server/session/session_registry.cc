@@ -14,7 +14,7 @@ constexpr NodeId kProcessIdRangeCount =
     std::numeric_limits<int32_t>::max() / kProcessIdsPerNode - 1;
 
 void SessionRegistry::add_session(SessionStatus& status, NodeId node_id, size_t max_session_count) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (sessions_.size() >= std::min(max_session_count, get_max_session_count())) {
     throw Error(sql_state::kTooManyConnections, "sorry, too many clients already")
         .with_detail(
@@ -33,17 +33,17 @@ void SessionRegistry::add_session(SessionStatus& status, NodeId node_id, size_t 
 }
 
 void SessionRegistry::remove_session(const SessionStatus& status) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   sessions_.erase(status.process_id);
 }
 
 size_t SessionRegistry::get_session_count() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return sessions_.size();
 }
 
 bool SessionRegistry::visit_session(int32_t process_id, const Visitor& visitor) const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   const auto entry = sessions_.find(process_id);
   if (entry == sessions_.end()) {
     return false;
@@ -53,7 +53,7 @@ bool SessionRegistry::visit_session(int32_t process_id, const Visitor& visitor) 
 }
 
 void SessionRegistry::visit_sessions(const Visitor& visitor) const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   for (const auto& [process_id, status] : sessions_) {
     visitor(*status);
   }
@@ -85,7 +85,7 @@ void cancel_statement(const SessionStatus& status) {
 }
 
 void interrupt_statement(const SessionStatus& status, Error error) {
-  const std::lock_guard lock(status.mutex);
+  const LockGuard lock(status.mutex);
   if (!status.is_cancellation_disabled) {
     status.task->interrupt(std::move(error));
   }

@@ -4,10 +4,11 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "common/identifiers.h"
+#include "common/mutex.h"
+#include "replication/lag_meter.h"
 #include "runtime/socket.h"
 
 namespace walshift::protocol {
@@ -25,6 +26,12 @@ struct StreamStatus {
   std::atomic<Lsn> write_lsn = kInvalidLsn;
   std::atomic<Lsn> flush_lsn = kInvalidLsn;
   std::atomic<Lsn> replay_lsn = kInvalidLsn;
+
+  // Guarded by SessionStatus::mutex.
+  replication::LagMeter write_lag;
+  replication::LagMeter flush_lag;
+  replication::LagMeter replay_lag;
+  WallTime reply_time = 0;
 };
 
 // The part of a session that other threads see.
@@ -57,12 +64,13 @@ struct SessionStatus {
   std::atomic<SessionState> state = SessionState::kIdle;
   std::atomic<WallTime> transaction_start_time = 0;  // 0 outside a transaction.
   std::atomic<WallTime> statement_start_time = 0;
+  std::atomic<WallTime> statement_end_time = 0;
   StreamStatus stream;
 
-  mutable std::mutex mutex;  // Guards the fields below.
-  std::string application_name;
-  std::string query;
-  bool is_cancellation_disabled = false;
+  mutable Mutex mutex;
+  std::string application_name GUARDED_BY(mutex);
+  std::string query GUARDED_BY(mutex);
+  bool is_cancellation_disabled GUARDED_BY(mutex) = false;
 };
 
 // The authenticated sessions of a node. Thread-safe.
@@ -85,9 +93,9 @@ class SessionRegistry {
   const SessionStatus* find_crashed_session() const;
 
  private:
-  mutable std::mutex mutex_;
-  std::map<int32_t, const SessionStatus*> sessions_;
-  int32_t last_session_number_ = 0;
+  mutable Mutex mutex_;
+  std::map<int32_t, const SessionStatus*> sessions_ GUARDED_BY(mutex_);
+  int32_t last_session_number_ GUARDED_BY(mutex_) = 0;
 };
 
 // For the handler of a fatal signal, whose own thread can hold `mutex`. Gives up after a short

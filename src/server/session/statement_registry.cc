@@ -5,6 +5,8 @@
 #include "common/checksum.h"
 #include "node/node.h"
 #include "server/session/session.h"
+#include "sql/executor/spill_queue.h"
+#include "types/text.h"
 
 namespace walshift::server {
 namespace {
@@ -14,6 +16,7 @@ constexpr size_t kStatementOverhead = 448;
 // An entry with its Portal and a small execution.
 constexpr size_t kPortalOverhead = size_t{8} << 10;
 
+<<<<<<< HEAD
 // The first byte of an exported statement.
 enum class ExportKind : uint8_t {
   kText,  // The text and the parameter types.
@@ -49,6 +52,11 @@ uint64_t compute_column_checksum(const PreparedStatement& statement) {
   }
   return compute_checksum(bytes);
 }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+// Debian's Abseil has its own string_view, which its containers need for a lookup without a copy.
+absl::string_view make_key(std::string_view name) { return {name.data(), name.size()}; }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 bool can_save(const PreparedStatement& statement) {
   return statement.get_plan() && !statement.get_plan()->is_ddl();
@@ -74,7 +82,7 @@ void check_execute_depth(int depth) {
 void StatementRegistry::add_statement(std::string_view name, PreparedStatementPtr statement) {
   StatementEntry entry;
   if (!name.empty()) {
-    if (statements_.contains(name)) {
+    if (statements_.contains(make_key(name))) {
       throw Error(sql_state::kDuplicatePreparedStatement,
                   "prepared statement \"{}\" already exists", name);
     }
@@ -90,8 +98,10 @@ void StatementRegistry::add_statement(std::string_view name, PreparedStatementPt
 }
 
 void StatementRegistry::remove_statement(std::string_view name) {
-  if (statements_.erase(std::string(name)) != 0) {
+  if (!statements_.empty() && statements_.erase(make_key(name)) != 0) {
+    get_recent_statement(name) = nullptr;
     record_change(name);
+    release_spare_entries();
   }
 }
 
@@ -112,7 +122,7 @@ std::set<std::string> StatementRegistry::take_changed_names() {
 }
 
 std::string StatementRegistry::export_statement(std::string_view name) const {
-  const auto found = statements_.find(name);
+  const auto found = statements_.find(make_key(name));
   if (found == statements_.end() || found->second.save_error) {
     return {};
   }
@@ -137,7 +147,7 @@ std::string StatementRegistry::export_statement(std::string_view name) const {
   if (!entry.statement) {
     writer.write_bytes(entry.saved_plan->read_description());
   } else if (can_save(*entry.statement)) {
-    writer.write_bytes(sql::SavedPlan::describe_plan(*entry.statement->get_plan()));
+    writer.write_bytes(entry.statement->describe_plan());
   } else {
     writer.write_string(entry.statement->get_text());
     for (const types::Type& type : entry.statement->get_parameter_types()) {
@@ -162,6 +172,7 @@ void StatementRegistry::import_statement(const std::string& name, std::string_vi
     entry.imported_bytes = std::make_unique<std::string>(bytes);
     find_utility_ = find_utility;
   }
+  get_recent_statement(name) = nullptr;
   statements_[name] = std::move(entry);
 }
 
@@ -235,6 +246,7 @@ void StatementRegistry::record_new_plan(const PreparedStatement& statement) {
 
 void StatementRegistry::set_statement(std::string_view name, StatementEntry& entry,
                                       PreparedStatementPtr statement) {
+  get_recent_statement(name) = nullptr;
   statement->set_name(name);
   if (!try_keep_loaded(*statement) && (name.empty() || can_save(*statement))) {
     loaded_names_.emplace_back(name);
@@ -243,7 +255,7 @@ void StatementRegistry::set_statement(std::string_view name, StatementEntry& ent
 }
 
 StatementRegistry::StatementEntry& StatementRegistry::get_entry(std::string_view name) {
-  const auto entry = statements_.find(name);
+  const auto entry = statements_.find(make_key(name));
   if (entry == statements_.end()) {
     throw Error(sql_state::kInvalidSqlStatementName, "prepared statement \"{}\" does not exist",
                 name);
@@ -251,13 +263,27 @@ StatementRegistry::StatementEntry& StatementRegistry::get_entry(std::string_view
   return entry->second;
 }
 
+PreparedStatementPtr& StatementRegistry::get_recent_statement(std::string_view name) {
+  // Drivers number their statements, and consecutive numbers get different slots.
+  size_t hash = 0;
+  for (const unsigned char character : name) {
+    hash = 11 * hash + character;
+  }
+  return recent_statements_[hash % recent_statements_.size()];
+}
+
 PreparedStatementPtr StatementRegistry::load_statement(std::string_view name) {
+  PreparedStatementPtr& recent = get_recent_statement(name);
+  prefetch_object(recent.get());
+  if (recent != nullptr && recent->get_name() == name && loaded_names_.empty()) {
+    return recent;
+  }
   StatementEntry& entry = get_entry(name);
   if (!loaded_names_.empty() && loaded_names_.back() != name) [[unlikely]] {
     unload_statements();
   }
   if (entry.statement) [[likely]] {
-    return entry.statement;
+    return recent = entry.statement;
   }
   if (entry.imported_bytes) {
     PreparedStatementPtr statement = prepare_imported_statement(*entry.imported_bytes);
@@ -300,6 +326,7 @@ void StatementRegistry::unload_statement(StatementEntry& entry) {
   } catch (const Error& error) {
     entry.save_error = std::make_unique<Error>(error);
   }
+  get_recent_statement(entry.statement->get_name()) = nullptr;
   entry.statement.reset();
 }
 
@@ -316,11 +343,11 @@ void StatementRegistry::unload_statements() {
 
 void StatementRegistry::release_request_memory() {
   unload_statements();
-  const auto entry = portals_.find("");
-  if (std::exchange(is_unnamed_portal_uncharged_, false) && entry != portals_.end()) {
-    Portal& portal = *entry->second.portal;
+  if (std::exchange(is_unnamed_portal_uncharged_, false) && unnamed_portal_.portal) {
+    Portal& portal = *unnamed_portal_.portal;
     try {
-      session_.get_memory().grow_charge(entry->second.charge, portal.get_memory_size(), "a portal");
+      session_.get_memory().grow_charge(unnamed_portal_.charge, portal.get_memory_size(),
+                                        "a portal");
     } catch (const Error& error) {
       portal.abort(error);
     }
@@ -328,40 +355,76 @@ void StatementRegistry::release_request_memory() {
 }
 
 void StatementRegistry::remove_named_statements() {
-  while (!statements_.empty() && !statements_.rbegin()->first.empty()) {
-    remove_statement(std::string(statements_.rbegin()->first));
+  recent_statements_ = {};
+  for (auto next = statements_.begin(); next != statements_.end();) {
+    if (const auto entry = next++; !entry->first.empty()) {
+      record_change(entry->first);
+      statements_.erase(entry);
+    }
+  }
+  release_spare_entries();
+}
+
+// The charges cover only the entries in use.
+void StatementRegistry::release_spare_entries() {
+  if (statements_.capacity() > 64 + 4 * statements_.size()) {
+    statements_.rehash(0);
   }
 }
 
-void StatementRegistry::add_portal(std::string_view name, PortalPtr portal) {
-  SessionMemory::Charge charge;
+void StatementRegistry::add_portal(std::string_view name, PortalPtr portal, bool is_holdable) {
   if (name.empty()) {
     is_unnamed_portal_uncharged_ = portal->get_memory_size() > kMaxUnchargedStatementSize;
-  } else if (portals_.contains(name)) {
-    throw Error(sql_state::kDuplicateCursor, "cursor \"{}\" already exists", name);
-  } else {
-    session_.get_memory().grow_charge(
-        charge, kPortalOverhead + name.size() + portal->get_memory_size(), "a cursor");
+    unnamed_portal_ = {std::move(portal), ++added_portal_count_};
+    return;
   }
-  portals_[std::string(name)] = {std::move(portal), ++added_portal_count_, std::move(charge)};
+  if (named_portals_.contains(name)) {
+    throw Error(sql_state::kDuplicateCursor, "cursor \"{}\" already exists", name);
+  }
+  // The query of a DECLARE has no text of its own.
+  std::string text(types::get_byte_prefix(portal->get_statement().get_public_text(),
+                                          Session::kMaxPublishedQuerySize));
+  if (text.empty()) {
+    text = read_as_only_writer(session_.get_status().query);
+  }
+  // Stored rows have the block that is being read, and the last one, in memory.
+  const size_t row_size = is_holdable ? 2 * sql::SpillQueue::kBlockSize : 0;
+  SessionMemory::Charge charge;
+  session_.get_memory().grow_charge(
+      charge, kPortalOverhead + name.size() + portal->get_memory_size() + row_size, "a cursor");
+  named_portals_[std::string(name)] = {
+      {std::move(portal), ++added_portal_count_, std::move(charge)},
+      {std::move(text), session_.get_statement_start_time(), is_holdable}};
+  holdable_count_ += is_holdable ? 1 : 0;
+}
+
+const PortalPtr* StatementRegistry::find_portal_pointer(std::string_view name) const {
+  if (name.empty()) {
+    return unnamed_portal_.portal ? &unnamed_portal_.portal : nullptr;
+  }
+  const auto entry = named_portals_.find(name);
+  return entry == named_portals_.end() ? nullptr : &entry->second.portal;
 }
 
 Portal* StatementRegistry::find_portal(std::string_view name) const {
-  const auto entry = portals_.find(name);
-  return entry == portals_.end() ? nullptr : entry->second.portal.get();
+  const PortalPtr* portal = find_portal_pointer(name);
+  return portal == nullptr ? nullptr : portal->get();
 }
 
 const PortalPtr& StatementRegistry::get_portal(std::string_view name) const {
-  const auto entry = portals_.find(name);
-  if (entry == portals_.end()) {
+  const PortalPtr* portal = find_portal_pointer(name);
+  if (portal == nullptr) {
     throw Error(sql_state::kInvalidCursorName, "cursor \"{}\" does not exist", name);
   }
-  return entry->second.portal;
+  return *portal;
 }
 
 std::vector<PortalPtr> StatementRegistry::list_running_portals() const {
   std::vector<PortalPtr> portals;
-  for (const auto& [name, entry] : portals_) {
+  if (unnamed_portal_.portal && unnamed_portal_.portal->is_running()) {
+    portals.push_back(unnamed_portal_.portal);
+  }
+  for (const auto& [name, entry] : named_portals_) {
     if (entry.portal->is_running()) {
       portals.push_back(entry.portal);
     }
@@ -369,9 +432,59 @@ std::vector<PortalPtr> StatementRegistry::list_running_portals() const {
   return portals;
 }
 
+void StatementRegistry::close_portal(std::string_view name) {
+  if (name.empty()) {
+    unnamed_portal_ = {};
+  } else if (const auto entry = named_portals_.extract(std::string(name))) {
+    holdable_count_ -= entry.mapped().is_holdable ? 1 : 0;
+  }
+}
+
+void StatementRegistry::close_named_portals(const auto& should_close) {
+  std::erase_if(named_portals_, [&](const auto& entry) {
+    const bool is_closed = should_close(entry.second);
+    holdable_count_ -= is_closed && entry.second.is_holdable ? 1 : 0;
+    return is_closed;
+  });
+}
+
 void StatementRegistry::close_portals_after(uint64_t portal_count) {
-  std::erase_if(portals_,
-                [&](const auto& entry) { return entry.second.sequence_number > portal_count; });
+  if (unnamed_portal_.sequence_number > portal_count) {
+    unnamed_portal_ = {};
+  }
+  close_named_portals(
+      [&](const PortalEntry& entry) { return entry.sequence_number > portal_count; });
+}
+
+void StatementRegistry::close_all_portals() {
+  unnamed_portal_ = {};
+  close_named_portals([](const PortalEntry&) { return true; });
+}
+
+void StatementRegistry::prepare_commit() {
+  if (!has_holdable_portals()) [[likely]] {
+    return close_transaction_portals();
+  }
+  unnamed_portal_ = {};
+  close_named_portals([](const NamedPortalEntry& entry) { return !entry.is_holdable; });
+  for (const auto& [name, entry] : named_portals_) {
+    if (entry.sequence_number != 0) {
+      entry.portal->store_rows(session_);
+    }
+  }
+}
+
+void StatementRegistry::end_commit(bool is_committed) {
+  if (!is_committed) {
+    return close_transaction_portals();
+  }
+  for (auto& [name, entry] : named_portals_) {
+    entry.sequence_number = 0;
+  }
+}
+
+std::map<std::string, CursorDescription> StatementRegistry::describe_cursors() const {
+  return {named_portals_.begin(), named_portals_.end()};
 }
 
 }  // namespace walshift::server

@@ -1,18 +1,32 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
 #include <map>
 #include <set>
 #include <string>
 
+#include "common/cache_line.h"
 #include "server/session/portal.h"
 #include "server/session/session_memory.h"
 #include "sql/engine/saved_plan.h"
 
 namespace walshift::server {
 
+<<<<<<< HEAD
 // A Parse message can prepare an EXECUTE, so statements can form a chain or a cycle. Throws 54001
 // if `depth` exceeds the limit on their nesting.
 void check_execute_depth(int depth);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+// A row of pg_cursors.
+struct CursorDescription {
+  std::string statement;
+  WallTime creation_time = 0;
+  bool is_holdable = false;
+};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 // The prepared statements and portals of a session. The empty name denotes the unnamed one, which
 // a new one replaces; any other duplicate or unknown name throws PostgreSQL's error.
@@ -56,16 +70,25 @@ class StatementRegistry {
   // Replaces the plans that are not resident with SavedPlans.
   void unload_statements();
 
-  void add_portal(std::string_view name, PortalPtr portal);
+  void add_portal(std::string_view name, PortalPtr portal, bool is_holdable = false);
   Portal* find_portal(std::string_view name) const;  // Returns nullptr instead of throwing.
   const PortalPtr& get_portal(std::string_view name) const;
   std::vector<PortalPtr> list_running_portals() const;
-  void close_portal(std::string_view name) { portals_.erase(std::string(name)); }
+  void close_portal(std::string_view name);
 
   // Closes the portals that were added after get_added_portal_count returned `portal_count`.
   void close_portals_after(uint64_t portal_count);
-  void close_all_portals() { portals_.clear(); }
+  void close_transaction_portals() { close_portals_after(0); }
+  void close_all_portals();
   uint64_t get_added_portal_count() const { return added_portal_count_; }
+
+  std::map<std::string, CursorDescription> describe_cursors() const;
+
+  // A commit closes the transaction's portals, except that it stores the rows of those WITH HOLD.
+  // Call end_commit afterward, also if this throws.
+  void prepare_commit();
+  void end_commit(bool is_committed);
+  bool has_holdable_portals() const { return holdable_count_ > 0; }
 
   // True if a statement or the unnamed portal has memory that only RequestMemory covers.
   bool has_request_memory() const { return !loaded_names_.empty() || is_unnamed_portal_uncharged_; }
@@ -73,6 +96,9 @@ class StatementRegistry {
   // Frees that memory, or charges it to the session. No portal may be running. What cannot be kept
   // fails when the client next uses it.
   void release_request_memory();
+
+  // Prefetches what the next Bind message destroys.
+  void prefetch_state() const { prefetch_object(unnamed_portal_.portal.get()); }
 
  private:
   struct StatementEntry {
@@ -85,25 +111,39 @@ class StatementRegistry {
 
   struct PortalEntry {
     PortalPtr portal;
-    uint64_t sequence_number;
+    uint64_t sequence_number = 0;  // 0 once the portal has outlived its transaction.
     SessionMemory::Charge charge;
   };
+  struct NamedPortalEntry : PortalEntry, CursorDescription {};
 
   StatementEntry& get_entry(std::string_view name);
   void set_statement(std::string_view name, StatementEntry& entry, PreparedStatementPtr statement);
   void share_plan(const PreparedStatement& statement);
   void record_change(std::string_view name);
   PreparedStatementPtr prepare_imported_statement(std::string_view bytes);
+  PreparedStatementPtr& get_recent_statement(std::string_view name);
+  void release_spare_entries();
+  const PortalPtr* find_portal_pointer(std::string_view name) const;
   void unload_statement(StatementEntry& entry);
+  void close_named_portals(const auto& should_close);
 
   Session& session_;
-  std::map<std::string, StatementEntry, std::less<>> statements_;
+  absl::flat_hash_map<std::string, StatementEntry> statements_;
+  // Loaded statements by a hash of their name. Unlike statements_, it is prefetched with the
+  // session.
+  std::array<PreparedStatementPtr, 16> recent_statements_;
   std::optional<std::set<std::string>> changed_names_;
   UtilityFinder find_utility_ = nullptr;
   std::vector<std::string> loaded_names_;  // The statements that may have to be unloaded.
-  std::map<std::string, PortalEntry, std::less<>> portals_;
+  std::map<std::string, NamedPortalEntry, std::less<>> named_portals_;
+  PortalEntry unnamed_portal_;  // Its portal can be null.
   uint64_t added_portal_count_ = 0;
+<<<<<<< HEAD
   int import_depth_ = 0;  // The nesting of prepare_imported_statement.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  size_t holdable_count_ = 0;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   bool is_unnamed_portal_uncharged_ = false;
 };
 

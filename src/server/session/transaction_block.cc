@@ -2,29 +2,19 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "common/activity_counters.h"
 #include "node/node.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/executor/foreign_keys.h"
 #include "sql/executor/index_evaluator.h"
 #include "transaction/database.h"
+#include "transaction/write_state.h"
 
 namespace walshift::server {
 namespace {
 
 using transaction::IsolationLevel;
-
-IsolationLevel parse_isolation_level(std::string_view level) {
-  return level.starts_with("read ") ? IsolationLevel::kReadCommitted
-                                    : IsolationLevel::kRepeatableRead;
-}
-
-// While no writer is SERIALIZABLE, PostgreSQL too runs such a reader exactly as REPEATABLE READ.
-void check_serializable_mode(bool is_serializable, bool is_read_only) {
-  if (is_serializable && !is_read_only) {
-    throw_unsupported("isolation level SERIALIZABLE without READ ONLY");
-  }
-}
 
 void undo_slot_advances(Session& session, uint64_t remaining_write_count) {
   if (DeferredAdvances* advances = session.find_deferred_advances()) {
@@ -72,11 +62,10 @@ transaction::TransactionOptions TransactionBlock::get_options() const {
   if (transaction_) {
     return transaction_->get_options();
   }
-  const Settings& settings = session_.get_settings();
+  const StatementSettings& settings = session_.get_statement_settings();
   return {.term = session_.get_status().primary_term,
-          .isolation_level =
-              parse_isolation_level(settings.get_text(Setting::kDefaultTransactionIsolation)),
-          .is_read_only = settings.get_number(Setting::kDefaultTransactionReadOnly) != 0,
+          .isolation_level = settings.default_isolation_level,
+          .is_read_only = settings.is_read_only_by_default,
           .is_waiting_for_lock = &session_.get_status().is_waiting_for_lock,
           .lock_owner = advisory_locks_.get_owner(),
           .index_evaluator = index_evaluator_.get()};
@@ -84,7 +73,9 @@ transaction::TransactionOptions TransactionBlock::get_options() const {
 
 transaction::Transaction& TransactionBlock::get_transaction() {
   if (!transaction_) {
-    transaction_ = session_.get_node().get_database().begin(get_options());
+    advisory_locks_.get_owner()->process_id.store(session_.get_process_id(),
+                                                  std::memory_order_relaxed);
+    transaction_.emplace(session_.get_node().get_database(), get_options());
     state_ = State::kImplicit;
     apply_lock_timeout();
     session_.get_status().transaction_start_time.store(session_.get_statement_start_time(),
@@ -93,22 +84,28 @@ transaction::Transaction& TransactionBlock::get_transaction() {
   return *transaction_;
 }
 
+void TransactionBlock::prefetch_state() {
+  prefetch_object(advisory_locks_.get_owner().get());
+  if (const auto* write_state =
+          transaction_ ? transaction_->get_context().find_write_state() : nullptr) {
+    write_state->prefetch_state();
+  }
+}
+
 void TransactionBlock::apply_lock_timeout() {
   if (transaction_) {
-    transaction_->set_lock_timeout(session_.get_settings().get_duration(Setting::kLockTimeout));
+    transaction_->get_context().set_lock_timeout(session_.get_statement_settings().lock_timeout);
   }
 }
 
 void TransactionBlock::set_isolation_level(std::string_view level) {
   const bool is_serializable = level == "serializable";
-  if (has_savepoints() && (is_serializable != is_serializable_ ||
+  if (has_savepoints() && (is_serializable != get_options().is_serializable ||
                            parse_isolation_level(level) != get_options().isolation_level)) {
     throw Error(sql_state::kActiveSqlTransaction,
                 "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
   }
-  check_serializable_mode(is_serializable, is_read_only());
-  get_transaction().set_isolation_level(parse_isolation_level(level));
-  is_serializable_ = is_serializable;
+  get_transaction().set_isolation_level(parse_isolation_level(level), is_serializable);
 }
 
 void TransactionBlock::set_read_only(bool is_read_only) {
@@ -116,7 +113,6 @@ void TransactionBlock::set_read_only(bool is_read_only) {
     throw Error(sql_state::kActiveSqlTransaction,
                 "cannot set transaction read-write mode inside a read-only transaction");
   }
-  check_serializable_mode(is_serializable_, is_read_only);
   if (!is_read_only && get_options().term == 0) {
     throw Error(sql_state::kFeatureNotSupported,
                 "cannot set transaction read-write mode during recovery");
@@ -128,7 +124,7 @@ std::string_view TransactionBlock::get_isolation_level() const {
   if (get_options().isolation_level == IsolationLevel::kReadCommitted) {
     return "read committed";
   }
-  return is_serializable_ ? "serializable" : "repeatable read";
+  return get_options().is_serializable ? "serializable" : "repeatable read";
 }
 
 bool TransactionBlock::is_read_only() const {
@@ -159,7 +155,13 @@ void TransactionBlock::run_deferred_checks() {
     sql::check_deferred_violations(session_, /*is_commit=*/true);
   } catch (const Error& error) {
     transaction_->rollback();
+<<<<<<< HEAD
     wait_for_error_dependencies(error);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    transaction_->wait_for_dependencies();
+=======
+    transaction_->get_visibility().wait_for_dependencies();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     throw;
   }
 }
@@ -169,8 +171,13 @@ void TransactionBlock::commit() {
     return;
   }
   bool is_committed = false;
-  const absl::Cleanup cleanup = [&] { end_transaction(is_committed); };
-  session_.get_statements().close_all_portals();
+  const absl::Cleanup cleanup = [&] {
+    if (session_.get_statements().has_holdable_portals()) [[unlikely]] {
+      session_.get_statements().end_commit(is_committed);
+    }
+    end_transaction(is_committed);
+  };
+  session_.get_statements().prepare_commit();
   if (!session_.get_deferred_checks().violations.empty()) {
     run_deferred_checks();
   }
@@ -198,24 +205,25 @@ void TransactionBlock::commit() {
 
 void TransactionBlock::rollback() {
   if (state_ != State::kIdle) {
-    session_.get_statements().close_all_portals();
+    session_.get_statements().close_transaction_portals();
     end_transaction(false);
   }
 }
 
 void TransactionBlock::end_transaction(bool is_committed) {
+  count_activity(is_committed ? Activity::kCommits : Activity::kRollbacks);
   if (!is_committed) {
     undo_slot_advances(session_, 0);
   } else if (DeferredAdvances* advances = session_.find_deferred_advances()) {
     advances->on_commit();
   }
+  transaction_->rollback();  // It can wait, and prefetch_state then reads the transaction.
   transaction_.reset();
   session_.get_status().task->set_urgent(false);
   session_.get_request_memory().end_transaction();
   savepoints_ = std::vector<NamedSavepoint>();
   session_.get_deferred_checks() = {};
   has_multiple_statements_ = false;
-  is_serializable_ = false;
   is_lost_ = false;
   has_unreported_loss_ = false;
   state_ = State::kIdle;
@@ -240,13 +248,19 @@ void TransactionBlock::fail(const Error& error) {
   };
   // As in PostgreSQL, the failed work releases its locks before the client sends ROLLBACK.
   if (savepoints_.empty()) {
-    session_.get_statements().close_all_portals();
+    session_.get_statements().close_transaction_portals();
     undo_slot_advances(session_, 0);
     transaction_->rollback();
   } else {
     rollback_to_savepoint(savepoints_.back().name);
   }
+<<<<<<< HEAD
   wait_for_error_dependencies(error);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  transaction_->wait_for_dependencies();
+=======
+  transaction_->get_visibility().wait_for_dependencies();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void TransactionBlock::create_savepoint(std::string name) {
@@ -301,6 +315,11 @@ void TransactionBlock::rollback_to_savepoint(std::string_view name) {
   session_.get_settings().set_overrides(target.setting_overrides);
   session_.apply_settings();
   state_ = State::kExplicit;
+}
+
+IsolationLevel parse_isolation_level(std::string_view level) {
+  return level.starts_with("read ") ? IsolationLevel::kReadCommitted
+                                    : IsolationLevel::kRepeatableRead;
 }
 
 Error make_no_block_error(std::string_view command) {

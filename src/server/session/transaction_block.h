@@ -54,8 +54,7 @@ class TransactionBlock {
   // Starts an implicit transaction if there is none.
   transaction::Transaction& get_transaction();
 
-  // `level` is a value of the setting transaction_isolation. Both throw 0A000 if the result would
-  // be a SERIALIZABLE transaction that can write.
+  // `level` is a value of the setting transaction_isolation.
   void set_isolation_level(std::string_view level);
   void set_read_only(bool is_read_only);
 
@@ -88,6 +87,8 @@ class TransactionBlock {
   void release_all_savepoints();
   bool has_savepoints() const { return !savepoints_.empty(); }
 
+  void prefetch_state();
+
  private:
   struct NamedSavepoint {
     std::string name;
@@ -110,14 +111,16 @@ class TransactionBlock {
   transaction::AdvisoryLocks advisory_locks_;
   const std::unique_ptr<transaction::IndexEvaluator> index_evaluator_;
   State state_ = State::kIdle;
-  std::unique_ptr<transaction::Transaction> transaction_;
+  std::optional<transaction::Transaction> transaction_;
   bool has_multiple_statements_ = false;
-  bool is_serializable_ = false;
   bool is_lost_ = false;
   bool has_unreported_loss_ = false;
   std::optional<TransactionModes> lost_modes_;
   std::vector<NamedSavepoint> savepoints_;
 };
+
+// `level` is a value of the setting transaction_isolation.
+transaction::IsolationLevel parse_isolation_level(std::string_view level);
 
 // Returns the 25P01 error for a `command` that needs a transaction block.
 Error make_no_block_error(std::string_view command);

@@ -198,6 +198,15 @@ toml::table make_setting_table(const SettingTexts& settings) {
   return table;
 }
 
+std::string trim_secret(std::string secret) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  if (secret.starts_with(kByteOrderMark)) {
+    secret.erase(0, kByteOrderMark.size());
+  }
+  absl::StripAsciiWhitespace(&secret);
+  return secret;
+}
+
 }  // namespace
 
 Configuration load_configuration(const Path& path) {
@@ -214,7 +223,8 @@ std::string format_setting_file(const SettingTexts& settings) {
 
 std::string resolve_setting_path(Setting setting, const std::string& text,
                                  const Path& base_directory) {
-  const bool is_path = setting == Setting::kSslCertFile || setting == Setting::kSslKeyFile;
+  const bool is_path = setting == Setting::kSslCertFile || setting == Setting::kSslKeyFile ||
+                       setting == Setting::kWalArchiveDirectory;
   // Symbolic links stay unresolved, because a certificate renewal can replace them.
   return is_path && !text.empty() ? (base_directory / text).string() : text;
 }
@@ -275,16 +285,16 @@ std::vector<consensus::Member> list_members(const Configuration& configuration) 
 }
 
 std::string read_secret_file(const Path& path) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  std::string secret = read_file(path);
-  if (secret.starts_with(kByteOrderMark)) {
-    secret.erase(0, kByteOrderMark.size());
-  }
-  absl::StripAsciiWhitespace(&secret);
+  std::string secret = trim_secret(read_file(path));
   if (secret.empty()) {
     throw Error(kConfigFileError, "file \"{}\" is empty", path.string());
   }
   return secret;
+}
+
+std::string read_optional_secret_file(const Path& path) {
+  std::error_code error;
+  return exists(path, error) || error ? trim_secret(read_file(path)) : "";
 }
 
 }  // namespace walshift::server

@@ -69,4 +69,7 @@ std::vector<consensus::Member> list_members(const Configuration& configuration);
 // if that is empty.
 std::string read_secret_file(const Path& path);
 
+// Like read_secret_file, but returns an empty string for a missing or empty file.
+std::string read_optional_secret_file(const Path& path);
+
 }  // namespace walshift::server

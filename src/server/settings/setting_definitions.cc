@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "types/datetime_style.h"
 #include "types/identifier.h"
 #include "types/text.h"
 #include "types/time_zone.h"
@@ -56,12 +57,7 @@ std::string normalize_tablespace(std::string_view text) {
 }
 
 std::string normalize_date_style(std::string_view text) {
-  for (const std::string& part : types::split_identifiers(text, ',')) {
-    if (part != "iso" && part != "mdy" && part != "us") {
-      throw_unsupported(fmt::format("DateStyle \"{}\"", text));
-    }
-  }
-  return "ISO, MDY";
+  return types::format_date_style(types::parse_date_style(text));
 }
 
 std::string normalize_search_path(std::string_view text) {
@@ -85,6 +81,8 @@ constexpr SettingDefinition kDefinitions[] = {
      normalize_application_name},
     {"authentication_timeout", kReloadable, kDuration, "1min",
      "Time limit of the client handshake.", "s", 1000},
+    {"background_scan_rate", kReloadable, kSize, "8MB",
+     "Stored data per second whose checksums the node verifies; 0 is off.", "MB", 0, kMaxSize},
     {"checkpoint_timeout", kReloadable, kDuration, "5min", "Maximum time between checkpoints.", "s",
      1000},
     {"client_min_messages", kUser, kEnum, "notice", "Lowest severity sent to the client.",
@@ -93,6 +91,8 @@ constexpr SettingDefinition kDefinitions[] = {
     {"data_directory", kInternal, kString, "", "Data directory of the node."},
     {"database_name", kServer, kString, "postgres", "Name of the cluster's database.", "", 0, 0,
      normalize_database_name},
+    {"DateStyle", kUser, kString, "ISO, MDY", "Format of dates and times.", "", 0, 0,
+     normalize_date_style},
     {"default_transaction_isolation", kUser, kEnum, "read committed",
      "Isolation level of new transactions.",
      "read uncommitted,read committed,repeatable read|serializable"},
@@ -105,16 +105,25 @@ constexpr SettingDefinition kDefinitions[] = {
     {"idle_replication_slot_timeout", kReloadable, kDuration, "0",
      "Inactive time after which a slot is invalidated.", "s", 0, kMaxSize / 1'000'000},
     {"in_hot_standby", kInternal, kBoolean, "off", "Whether the node is a standby."},
+    {"IntervalStyle", kUser, kEnum, "postgres", "Format of intervals.",
+     "postgres,postgres_verbose,sql_standard,iso_8601"},
     {"is_superuser", kInternal, kBoolean, "on", "Whether the user is a superuser."},
     {"lock_timeout", kUser, kDuration, "0", "Time limit of a lock wait.", "ms"},
+    {"log_min_duration_statement", kReloadable, kDuration, "-1",
+     "Duration from which a statement is logged; -1 is off.", "ms", -1},
     {"logical_slot_scope", kUser, kEnum, "cluster", "Scope of new logical slots.", "cluster,local"},
     {"max_connections", kReloadable, kInteger, "10000", "Maximum number of sessions.", "", 1},
+    {"max_peer_wal_keep_size", kReloadable, kSize, "-1",
+     "Maximum WAL retained for a member that lags; with -1, only disk space limits it.", "MB", -1,
+     kMaxSize},
     {"max_replication_slots", kInternal, kInteger, "0", "Maximum number of slots."},
     {"max_slot_wal_keep_size", kReloadable, kSize, "-1", "Maximum WAL that a slot retains.", "MB",
      -1, kMaxSize},
     {"max_transaction_size", kReloadable, kSize, "256GB",
      "Maximum size of the changes and row locks that a transaction moves to disk.", "MB", kMebibyte,
      kMaxSize},
+    {"max_wal_senders", kInternal, kInteger, "0",
+     "Maximum number of consumers, which is max_connections."},
     {"max_wal_size", kReloadable, kSize, "256MB", "WAL growth that starts a checkpoint.", "MB",
      kMebibyte, kMaxSize},
     {"memory_budget", kServer, kSize, "0",
@@ -140,26 +149,30 @@ constexpr SettingDefinition kDefinitions[] = {
     {"transaction_spill_threshold", kReloadable, kSize, "8MB",
      "Memory above which a transaction moves its changes and row locks to disk.", "kB", 1024,
      256 * kMebibyte},
+    {"wal_archive_directory", kReloadable, kString, "",
+     "Directory that receives the committed WAL."},
     {"wal_sender_timeout", kUser, kDuration, "1min",
      "Time after which an unresponsive consumer is disconnected.", "ms"},
     {"worker_threads", kReloadable, kInteger, "0",
      "Maximum threads for sessions; 0 is one per core.", "", 0, 1024},
 
+    {"block_size", kInternal, kInteger, "8192", "Bytes of a block in a ctid range."},
     {"bytea_output", kUser, kEnum, "hex", "Output format of bytea.", "hex|escape"},
     {"check_function_bodies", kUser, kBoolean, "on", "No effect: functions cannot be created."},
     {"client_encoding", kUser, kString, "UTF8", "Encoding of the client.", "", 0, 0,
      normalize_client_encoding},
     {"data_directory_mode", kInternal, kString, "0700", "Permissions of the data directory."},
-    {"DateStyle", kUser, kString, "ISO, MDY", "Format of dates and times.", "", 0, 0,
-     normalize_date_style},
     {"default_table_access_method", kUser, kEnum, "heap", "Access method of new tables.", "heap"},
     {"default_tablespace", kUser, kString, "", "Tablespace of new tables.", "", 0, 0,
      normalize_tablespace},
     {"default_transaction_deferrable", kUser, kBoolean, "off",
      "No effect: every snapshot is safe."},
+    {"hot_standby", kInternal, kBoolean, "on", "Whether a standby answers queries."},
+    {"hot_standby_feedback", kInternal, kBoolean, "on",
+     "Whether a standby keeps what its queries and slots need."},
+    {"idle_session_timeout", kUser, kDuration, "0",
+     "Time limit of an idle session; only 0 is accepted.", "ms", 0, 0},
     {"integer_datetimes", kInternal, kBoolean, "on", "Whether timestamps are integers."},
-    {"IntervalStyle", kUser, kEnum, "postgres", "Output format of intervals.",
-     "postgres|postgres_verbose,sql_standard,iso_8601"},
     {"jit", kUser, kBoolean, "off", "No effect: plans are never compiled."},
     {"max_identifier_length", kInternal, kInteger, "63", "Maximum bytes of an identifier."},
     {"max_index_keys", kInternal, kInteger, "32", "Maximum columns of an index."},
@@ -171,13 +184,20 @@ constexpr SettingDefinition kDefinitions[] = {
     {"server_version_num", kInternal, kInteger, "180000", "server_version as an integer."},
     {"standard_conforming_strings", kUser, kBoolean, "on",
      "Whether a backslash in a string is literal.", "", 1},
+    {"synchronize_seqscans", kUser, kBoolean, "off", "No effect: a scan starts at the first row."},
     {"synchronous_commit", kUser, kEnum, "on", "No effect: every commit waits for a quorum.",
      "local,remote_write,on,off|remote_apply"},
+    {"tcp_keepalives_count", kUser, kInteger, "0", "No effect: a connection ends after 7 probes."},
+    {"tcp_keepalives_idle", kUser, kDuration, "0", "No effect: probes start after 15 s.", "s"},
+    {"tcp_keepalives_interval", kUser, kDuration, "0", "No effect: probes are 15 s apart.", "s"},
+    {"track_io_timing", kInternal, kBoolean, "off",
+     "Whether pg_stat_database times reads and writes."},
     {"transaction_deferrable", kTransaction, kBoolean, "off", "No effect: every snapshot is safe."},
     {"transaction_timeout", kUser, kDuration, "0",
      "Time limit of a transaction; only 0 is accepted.", "ms", 0, 0},
     {"wal_level", kInternal, kEnum, "logical", "Highest level available without a restart.",
      "logical"},
+    {"wal_segment_size", kInternal, kSize, "16MB", "Usual size of a WAL file.", "B"},
     {"xmloption", kUser, kEnum, "content", "No effect: there is no xml type.", "content,document"},
 };
 
@@ -215,9 +235,9 @@ std::span<const Setting> get_reported_settings() {
                                               Setting::kSearchPath,
                                               Setting::kTimeZone,
                                               resolve_setting("client_encoding"),
-                                              resolve_setting("DateStyle"),
+                                              Setting::kDateStyle,
                                               resolve_setting("integer_datetimes"),
-                                              resolve_setting("IntervalStyle"),
+                                              Setting::kIntervalStyle,
                                               resolve_setting("is_superuser"),
                                               resolve_setting("server_encoding"),
                                               resolve_setting("server_version"),

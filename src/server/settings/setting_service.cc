@@ -2,11 +2,21 @@
 
 #include "common/crypto.h"
 #include "common/log.h"
+#include "runtime/certificate.h"
 #include "runtime/socket.h"
 #include "slot/slot.h"
 
 namespace walshift::server {
 namespace {
+
+SettingTexts load_optional_setting_file(const Path& path) {
+  std::error_code error;
+  return std::filesystem::exists(path, error) || error ? load_setting_file(path) : SettingTexts();
+}
+
+void assign_node_default(Settings& values, Setting setting, std::string_view text) {
+  values.set_node_default(setting, parse_setting_value(setting, text));
+}
 
 std::optional<runtime::TlsContext> load_tls_context(const Settings& settings) {
   const std::string& certificate_path = settings.get_text(Setting::kSslCertFile);
@@ -53,32 +63,65 @@ SettingService::SettingService(const Path& configuration_path)
     : configuration_path_(std::filesystem::absolute(configuration_path)),
       configuration_(load_configuration(configuration_path)),
       password_salt_(generate_random_bytes(kScramSaltSize)),
-      snapshot_(make_snapshot(configuration_)) {}
+      cluster_texts_(load_optional_setting_file(get_cluster_setting_path())),
+      snapshot_(make_snapshot(configuration_)),
+      peer_secret_(snapshot_->peer_secrets),
+      member_tls_(snapshot_->member_tls
+                      ? std::make_shared<runtime::TlsContext>(*snapshot_->member_tls)
+                      : nullptr) {}
 
 std::shared_ptr<const SettingSnapshot> SettingService::get_snapshot() const {
-  const std::lock_guard lock(snapshot_mutex_);
+  const LockGuard lock(snapshot_mutex_);
   return snapshot_;
 }
 
-std::shared_ptr<SettingSnapshot> SettingService::make_snapshot(
-    const Configuration& configuration) const {
-  auto snapshot = std::make_shared<SettingSnapshot>();
-  Settings& values = snapshot->values;
-  const auto assign_text = [&values](Setting setting, std::string_view text) {
-    values.set_node_default(setting, parse_setting_value(setting, text));
-  };
-  for (const auto& [path, texts] : {std::pair(configuration_path_, configuration.settings),
-                                    std::pair(get_override_path(), read_overrides())}) {
+void SettingService::assign_values(const SettingTexts& cluster_texts,
+                                   SettingSnapshot& snapshot) const {
+  for (const auto& [setting, path] : std::exchange(snapshot.source_files, {})) {
+    assign_node_default(snapshot.values, setting, get_definition(setting).default_text);
+  }
+  for (const auto& [path, texts] : {std::pair(configuration_path_, snapshot.configured_texts),
+                                    std::pair(get_cluster_setting_path(), cluster_texts),
+                                    std::pair(get_override_path(), snapshot.override_texts)}) {
     for (const auto& [name, text] : texts) {
       const Setting setting = resolve_setting(name);
-      assign_text(setting, resolve_setting_path(setting, text, configuration_path_.parent_path()));
-      snapshot->source_files[setting] = path;
+      assign_node_default(snapshot.values, setting,
+                          resolve_setting_path(setting, text, configuration_path_.parent_path()));
+      snapshot.source_files[setting] = path;
     }
   }
+<<<<<<< HEAD
   snapshot->tls = load_tls_context(values);
   const std::string password = read_secret_file(configuration.password_file);
   snapshot->superuser_verifier = make_scram_verifier(password, password_salt_);
   snapshot->superuser_password_hash = compute_sha256(password);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  snapshot->tls = load_tls_context(values);
+  snapshot->superuser_verifier =
+      make_scram_verifier(read_secret_file(configuration.password_file), password_salt_);
+=======
+}
+
+std::shared_ptr<SettingSnapshot> SettingService::make_snapshot(Configuration configuration) const {
+  auto snapshot = std::make_shared<SettingSnapshot>();
+  snapshot->configured_texts = configuration.settings;
+  snapshot->override_texts = load_optional_setting_file(get_override_path());
+  assign_values(cluster_texts_, *snapshot);
+
+  // Only a restart changes these paths.
+  configuration.peer_secret_file = configuration_.peer_secret_file;
+  configuration.certificate_directory = configuration_.certificate_directory;
+  // First, so that a concurrent copy of the files never leaves a newer digest than credentials.
+  snapshot->credential_digests = compute_credential_digests(configuration);
+  snapshot->tls = load_tls_context(snapshot->values);
+  snapshot->member_tls = runtime::load_certificate_directory(configuration.certificate_directory);
+  snapshot->peer_secrets = read_secret_values(configuration.peer_secret_file);
+  for (const std::string& password : read_secret_values(configuration.password_file)) {
+    snapshot->superuser_verifiers.push_back(make_scram_verifier(password, password_salt_));
+  }
+
+  const auto assign_text = std::bind_front(assign_node_default, std::ref(snapshot->values));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   assign_text(Setting::kClusterName, configuration.cluster_name);
   assign_text(Setting::kDataDirectory, configuration.data_directory.string());
   assign_text(Setting::kMaxReplicationSlots, std::to_string(slot::kMaxSlotCount));
@@ -89,7 +132,7 @@ std::shared_ptr<SettingSnapshot> SettingService::make_snapshot(
 }
 
 void SettingService::reload_files(const std::function<void(const Settings&)>& apply) {
-  const std::lock_guard file_lock(file_mutex_);
+  const LockGuard file_lock(file_mutex_);
   const Configuration configuration = load_configuration(configuration_path_);
   const std::shared_ptr<SettingSnapshot> snapshot = make_snapshot(configuration);
   reconcile_snapshot(get_snapshot()->values, *snapshot);
@@ -100,16 +143,42 @@ void SettingService::reload_files(const std::function<void(const Settings&)>& ap
         "changed without restarting the node");
   }
   apply(snapshot->values);
-  {
-    const std::lock_guard lock(snapshot_mutex_);
-    snapshot_ = snapshot;
+  peer_secret_.replace_values(snapshot->peer_secrets);
+  if (member_tls_ != nullptr) {
+    *member_tls_ = *snapshot->member_tls;
   }
-  ++version_;
+  publish_snapshot(snapshot);
   log_info("reloaded the configuration");
 }
 
+void SettingService::update_cluster_settings(const SettingTexts& texts,
+                                             const std::function<void(const Settings&)>& apply) {
+  const LockGuard file_lock(file_mutex_);
+  if (texts == cluster_texts_) {
+    return;
+  }
+  const auto snapshot = std::make_shared<SettingSnapshot>(*get_snapshot());
+  snapshot->pending_restart.clear();
+  assign_values(texts, *snapshot);
+  write_file_atomically(get_cluster_setting_path(),
+                        "# A copy of walshift_cluster_settings, which the node overwrites.\n" +
+                            format_setting_file(texts));
+  reconcile_snapshot(get_snapshot()->values, *snapshot);
+  apply(snapshot->values);
+  cluster_texts_ = texts;
+  publish_snapshot(snapshot);
+}
+
+void SettingService::publish_snapshot(std::shared_ptr<const SettingSnapshot> snapshot) {
+  {
+    const LockGuard lock(snapshot_mutex_);
+    snapshot_.swap(snapshot);
+  }
+  ++version_;
+}
+
 void SettingService::validate_files() {
-  const std::lock_guard lock(file_mutex_);
+  const LockGuard lock(file_mutex_);
   make_snapshot(load_configuration(configuration_path_));
 }
 
@@ -117,11 +186,8 @@ Path SettingService::get_override_path() const {
   return configuration_.data_directory / "settings.auto.toml";
 }
 
-SettingTexts SettingService::read_overrides() const {
-  std::error_code error;
-  return std::filesystem::exists(get_override_path(), error) || error
-             ? load_setting_file(get_override_path())
-             : SettingTexts();
+Path SettingService::get_cluster_setting_path() const {
+  return configuration_.data_directory / "settings.cluster.toml";
 }
 
 void SettingService::write_overrides(const SettingTexts& overrides) const {
@@ -132,8 +198,8 @@ void SettingService::write_overrides(const SettingTexts& overrides) const {
 void SettingService::store_override(std::string_view name, const std::optional<std::string>& text) {
   const SettingDefinition& definition = get_definition(resolve_setting(name));
   validate_setting(name, text ? *text : definition.default_text);
-  const std::lock_guard lock(file_mutex_);
-  SettingTexts overrides = read_overrides();
+  const LockGuard lock(file_mutex_);
+  SettingTexts overrides = load_optional_setting_file(get_override_path());
   overrides.erase(std::string(definition.name));
   if (text) {
     overrides.emplace(definition.name, *text);
@@ -142,7 +208,7 @@ void SettingService::store_override(std::string_view name, const std::optional<s
 }
 
 void SettingService::remove_overrides() {
-  const std::lock_guard lock(file_mutex_);
+  const LockGuard lock(file_mutex_);
   write_overrides({});
 }
 

@@ -4,12 +4,14 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 
+#include "common/mutex.h"
+#include "common/rotating_secret.h"
 #include "common/scram_verifier.h"
 #include "runtime/tls.h"
 #include "server/settings/configuration.h"
+#include "server/settings/credential_files.h"
 #include "server/settings/settings.h"
 
 namespace walshift::server {
@@ -20,12 +22,24 @@ struct SettingSnapshot {
   std::map<Setting, Path> source_files;    // Omits the settings that have their built-in default.
   std::set<Setting> pending_restart;       // The files have another value than `values`.
   std::optional<runtime::TlsContext> tls;  // nullopt without a certificate.
+<<<<<<< HEAD
   ScramVerifier superuser_verifier;
   std::string superuser_password_hash;  // Unlike the verifier, it is the same on every node.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  ScramVerifier superuser_verifier;
+=======
+  SettingTexts configured_texts;           // From the configuration file.
+  SettingTexts override_texts;             // From ALTER SYSTEM.
+
+  std::vector<ScramVerifier> superuser_verifiers;  // Several during a rotation, with one salt.
+  std::vector<std::string> peer_secrets;
+  std::shared_ptr<const runtime::TlsContext> member_tls;
+  CredentialDigests credential_digests;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
-// The node's current settings: the configuration file, overridden by the file that ALTER SYSTEM
-// writes. Thread-safe. All methods but the getters block the thread on file I/O.
+// The node's current settings: the configuration file, overridden by the cluster's settings, and
+// those by ALTER SYSTEM. Thread-safe. All methods but the getters block the thread on file I/O.
 class SettingService {
  public:
   // Throws F0000 if a file is invalid.
@@ -36,12 +50,21 @@ class SettingService {
 
   std::shared_ptr<const SettingSnapshot> get_snapshot() const;
 
+  // Both results follow later reloads. The second is null without a certificate_directory.
+  RotatingSecret get_peer_secret() const { return peer_secret_; }
+  std::shared_ptr<const runtime::TlsContext> get_member_tls() const { return member_tls_; }
+
   // Never 0, and changes after get_snapshot has changed. Lock-free.
   uint64_t get_version() const { return version_.load(std::memory_order_acquire); }
 
   // Reads the files again and passes the new values to `apply`, one reload at a time. Throws, with
   // no effect, if a file is invalid.
   void reload_files(const std::function<void(const Settings&)>& apply);
+
+  // Like reload_files, if the cluster's settings differ from `texts`, but reads no file. Saves
+  // them for the next start, which needs them before it has recovered the row store.
+  void update_cluster_settings(const SettingTexts& texts,
+                               const std::function<void(const Settings&)>& apply);
 
   // Throws if reload_files would.
   void validate_files();
@@ -52,18 +75,25 @@ class SettingService {
 
  private:
   Path get_override_path() const;
-  SettingTexts read_overrides() const;
-  void write_overrides(const SettingTexts& overrides) const;
-  std::shared_ptr<SettingSnapshot> make_snapshot(const Configuration& configuration) const;
+  Path get_cluster_setting_path() const;
+  void write_overrides(const SettingTexts& overrides) const REQUIRES(file_mutex_);
+  void assign_values(const SettingTexts& cluster_texts, SettingSnapshot& snapshot) const;
+  std::shared_ptr<SettingSnapshot> make_snapshot(Configuration configuration) const
+      REQUIRES(file_mutex_);
+  void publish_snapshot(std::shared_ptr<const SettingSnapshot> snapshot);
 
   const Path configuration_path_;
   const Configuration configuration_;
   const std::string password_salt_;
   std::atomic<uint64_t> version_ = 1;
 
-  std::mutex file_mutex_;  // Taken before snapshot_mutex_.
-  mutable std::mutex snapshot_mutex_;
-  std::shared_ptr<const SettingSnapshot> snapshot_;
+  Mutex file_mutex_;  // Taken before snapshot_mutex_.
+  SettingTexts cluster_texts_ GUARDED_BY(file_mutex_);
+  mutable Mutex snapshot_mutex_;
+  std::shared_ptr<const SettingSnapshot> snapshot_ GUARDED_BY(snapshot_mutex_);
+
+  RotatingSecret peer_secret_;
+  const std::shared_ptr<runtime::TlsContext> member_tls_;
 };
 
 }  // namespace walshift::server

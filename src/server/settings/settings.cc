@@ -7,6 +7,7 @@
 
 #include "common/bytes.h"
 #include "common/error.h"
+#include "types/datetime_style.h"
 #include "types/text.h"
 
 namespace walshift::server {
@@ -67,17 +68,36 @@ const SettingValue& Settings::get_value(Setting setting) const {
   return get_default(setting);
 }
 
+SettingValue Settings::parse_value(Setting setting, std::string_view text) const {
+  if (setting == Setting::kDateStyle) {
+    return {types::format_date_style(
+        types::parse_date_style(text, types::parse_date_style(get_text(setting))))};
+  }
+  return parse_setting_value(setting, text);
+}
+
 const SettingValue& Settings::get_default(Setting setting) const {
   return defaults_[static_cast<size_t>(setting)];
 }
 
 void Settings::set_default(Setting setting, std::string_view text) {
-  set_default_value(setting, parse_setting_value(setting, text));
+  set_default_value(setting, parse_value(setting, text));
 }
 
 void Settings::set_default_value(Setting setting, SettingValue value) {
-  session_defaults_.insert(setting);
+  session_defaults_[setting] = "client";
   set_node_default(setting, std::move(value));
+}
+
+void Settings::set_user_default(std::string_view name, std::string_view text,
+                                std::string_view source) {
+  if (is_custom_setting_name(name)) {
+    return set_default_value(define_custom_setting(name), {std::string(text)});
+  }
+  const Setting setting = resolve_setting(name);
+  check_user_setting(setting);
+  set_default(setting, text);
+  session_defaults_[setting] = source;
 }
 
 void Settings::inherit_defaults(const Settings& node_settings) {
@@ -109,7 +129,7 @@ std::string_view Settings::get_session_source(Setting setting) const {
   if (&get_value(setting) != &get_default(setting)) {
     return "session";
   }
-  return session_defaults_.contains(setting) ? "client" : "";
+  return session_defaults_.contains(setting) ? session_defaults_.at(setting) : "";
 }
 
 std::optional<Setting> Settings::find_custom_setting(std::string_view name) const {
@@ -167,8 +187,11 @@ std::string Settings::export_values(bool is_committing) const {
     writer.write_fixed(is_default);
     writer.write_string(text);
   };
-  for (const Setting setting : session_defaults_) {
-    if (setting != Setting::kSessionAuthorization) {
+  const auto is_built_in = [](Setting setting) {
+    return static_cast<size_t>(setting) < get_setting_definitions().size();
+  };
+  for (const auto& [setting, source] : session_defaults_) {
+    if (setting != Setting::kSessionAuthorization && is_built_in(setting)) {
       write_value(get_definition(setting).name, true, get_default(setting).text);
     }
   }
@@ -176,13 +199,15 @@ std::string Settings::export_values(bool is_committing) const {
       (is_committing || !has_uncommitted_changes() ? overrides_ : *overrides_before_transaction_)
           .session_values;
   for (const auto& [setting, value] : values) {
-    if (static_cast<size_t>(setting) < get_setting_definitions().size()) {
+    if (is_built_in(setting)) {
       write_value(get_definition(setting).name, false, value.text);
     }
   }
   for (const auto& [name, setting] : custom_settings_) {
-    const auto entry = values.find(setting);
-    write_value(name, false, entry != values.end() ? entry->second.text : "");
+    write_value(name, true, get_default(setting).text);
+    if (const auto entry = values.find(setting); entry != values.end()) {
+      write_value(name, false, entry->second.text);
+    }
   }
   return bytes;
 }

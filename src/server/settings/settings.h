@@ -32,6 +32,9 @@ class Settings {
   int64_t get_number(Setting setting) const { return get_value(setting).number; }
   Duration get_duration(Setting setting) const { return get_number(setting) * 1ms; }
 
+  // Like parse_setting_value, but a part of DateStyle that `text` omits keeps its current value.
+  SettingValue parse_value(Setting setting, std::string_view text) const;
+
   // The default is the value that RESET restores.
   const SettingValue& get_default(Setting setting) const;
   void set_node_default(Setting setting, SettingValue value);
@@ -39,6 +42,9 @@ class Settings {
   // Set a session's own default, such as one from its startup packet, which a reload keeps.
   void set_default(Setting setting, std::string_view text);
   void set_default_value(Setting setting, SettingValue value);
+  // Also takes a custom setting. Throws unless a session may set `name`. `source` is a literal.
+  void set_user_default(std::string_view name, std::string_view text,
+                        std::string_view source = "client");
 
   // Copies the other defaults from `node_settings`.
   void inherit_defaults(const Settings& node_settings);
@@ -78,7 +84,7 @@ class Settings {
   void begin_change();
 
   std::vector<SettingValue> defaults_;
-  std::set<Setting> session_defaults_;
+  std::map<Setting, std::string_view> session_defaults_;  // With their pg_settings.source.
   std::map<std::string, Setting> custom_settings_;
   Overrides overrides_;
   std::optional<Overrides> overrides_before_transaction_;

@@ -1,14 +1,15 @@
 #include <future>
-#include <mutex>
 
 #include "common/injection.h"
 #include "common/log.h"
+#include "common/mutex.h"
 #include "node/node.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
 #include "server/system/administration.h"
 #include "sql/access/privileges.h"
 #include "sql/functions/registry.h"
+#include "transaction/record/commit_time.h"
 #include "transaction/transaction.h"
 
 namespace walshift::server {
@@ -37,6 +38,13 @@ Lsn wait_for_current_lsn(node::Node& node) {
 Lsn get_flush_lsn(node::Node& node) { return node.get_wal().get_flush_watermark().get_lsn(); }
 Lsn get_insert_lsn(node::Node& node) { return node.get_wal().get_insert_watermark().get_lsn(); }
 
+Value read_replay_time(const FunctionCall& call) {
+  node::Node& node = get_node(call);
+  const WallTime time = std::max(node.get_replayer().get_last_commit_time(),
+                                 transaction::read_sampled_commit_time(node.get_store()));
+  return time != 0 && is_in_recovery(call) ? Value::from_integer(time) : Value();
+}
+
 void register_wal_functions(sql::FunctionRegistry& functions) {
   const auto add_primary_function = [&functions](const std::string& name,
                                                  Lsn (*get_lsn)(node::Node&)) {
@@ -53,7 +61,13 @@ void register_wal_functions(sql::FunctionRegistry& functions) {
   add_primary_function("pg_current_wal_lsn", wait_for_current_lsn);
   add_primary_function("pg_current_wal_flush_lsn", wait_for_current_lsn);
   add_primary_function("pg_current_wal_insert_lsn", get_insert_lsn);
+  // Clients call it to let a slot creation finish, which needs no record here.
+  add_primary_function("pg_log_standby_snapshot", get_applied_lsn);
 
+  functions.add_scalar("pg_is_wal_replay_paused", {}, types::kBool,
+                       [](const FunctionCall&) { return Value::from_bool(false); });
+  functions.add_scalar("pg_last_xact_replay_timestamp", {}, types::kTimestamptz, read_replay_time,
+                       kVolatile);
   functions.add_scalar(
       "pg_last_wal_receive_lsn", {}, types::kPgLsn,
       [](const FunctionCall& call) { return Value::from_lsn(get_flush_lsn(get_node(call))); },
@@ -69,7 +83,7 @@ class BackgroundPromotion {
  public:
   // Starts an attempt, or extends the current one to `deadline`.
   void request_promotion(node::Node& node, TimePoint deadline) {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     deadline_ = std::max(deadline_, deadline);
     if (!is_running_) {
       try {
@@ -83,7 +97,7 @@ class BackgroundPromotion {
 
  private:
   void run_attempt(node::Node& node) {
-    std::unique_lock lock(mutex_);
+    UniqueLock lock(mutex_);
     bool is_promoted = false;
     for (TimePoint deadline; !is_promoted && deadline < deadline_;) {
       deadline = deadline_;
@@ -98,10 +112,10 @@ class BackgroundPromotion {
     is_running_ = false;
   }
 
-  std::mutex mutex_;
-  TimePoint deadline_;
-  bool is_running_ = false;
-  std::future<void> attempt_;  // Last, because its destructor joins the thread.
+  Mutex mutex_;
+  TimePoint deadline_ GUARDED_BY(mutex_);
+  bool is_running_ GUARDED_BY(mutex_) = false;
+  std::future<void> attempt_ GUARDED_BY(mutex_);  // Last, because its destructor joins the thread.
 };
 
 Value promote_node(const FunctionCall& call, BackgroundPromotion& background_promotion) {
@@ -186,10 +200,15 @@ Value export_snapshot(const FunctionCall& call) {
   if (get_session(call.session).get_transaction_block().has_savepoints()) {
     throw Error(sql_state::kActiveSqlTransaction, "cannot export a snapshot from a subtransaction");
   }
-  return Value::from_text(call.session.get_transaction().export_snapshot());
+  return Value::from_text(call.session.get_transaction().get_visibility().export_snapshot());
 }
 
 }  // namespace
+
+WallTime get_server_start_time() {
+  static const WallTime start_time = get_wall_time();
+  return start_time;
+}
 
 void register_administration_functions(sql::FunctionRegistry& functions) {
   register_wal_functions(functions);
@@ -207,7 +226,7 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
       [](const FunctionCall& call) { return Value::from_bool(is_in_recovery(call)); }, kVolatile);
   functions.add_scalar(
       "pg_postmaster_start_time", {}, types::kTimestamptz,
-      [start_time = get_wall_time()](const FunctionCall&) {
+      [start_time = get_server_start_time()](const FunctionCall&) {
         return Value::from_integer(start_time);
       },
       sql::Volatility::kStable);
@@ -224,6 +243,7 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
   functions.add_scalar("pg_reload_conf", {}, types::kBool, reload_configuration, kVolatile);
   functions.add_scalar("pg_export_snapshot", {}, types::kText, export_snapshot, kVolatile);
   register_advisory_lock_functions(functions);
+  register_snapshot_functions(functions);
   if constexpr (injection::kEnabled) {
     register_injection_functions(functions);
   }

@@ -14,10 +14,13 @@ using namespace sql::privilege;
 constexpr std::string_view kSuperuserFunctions[] = {"injection_points_attach",
                                                     "injection_points_detach",
                                                     "injection_points_hit_count",
+                                                    "pg_ls_waldir",
                                                     "pg_promote",
                                                     "pg_reload_conf",
                                                     "walshift_add_node",
-                                                    "walshift_remove_node"};
+                                                    "walshift_remove_node",
+                                                    "walshift_reset_cluster_setting",
+                                                    "walshift_set_cluster_setting"};
 
 constexpr std::string_view kReplicationFunctions[] = {
     "pg_copy_logical_replication_slot",   "pg_copy_physical_replication_slot",

@@ -1,28 +1,17 @@
 #include "node/node.h"
 #include "server/session/session.h"
 #include "server/system/administration.h"
-#include "sql/access/privileges.h"
+#include "sql/system/relation_builder.h"
 
 namespace walshift::server {
 namespace {
 
+using sql::system::make_nullable;
+using sql::system::RowBuilder;
 using types::Value;
 
 Value make_text_or_null(std::string_view text) {
   return text.empty() ? Value() : Value::from_text(text);
-}
-Value make_time_or_null(WallTime time) { return time == 0 ? Value() : Value::from_integer(time); }
-Value make_lsn_or_null(Lsn lsn) { return lsn == kInvalidLsn ? Value() : Value::from_lsn(lsn); }
-
-// The columns that every role may read come first.
-constexpr size_t kPublicActivityColumnCount = 4;
-constexpr size_t kPublicReplicationColumnCount = 3;
-// In pg_stat_replication, those that a connection's own user may read follow.
-constexpr size_t kOwnReplicationColumnCount = 6;
-constexpr size_t kQueryColumnIndex = 12;
-
-void hide_columns(types::Row& row, size_t visible_count) {
-  std::ranges::fill(std::span(row).subspan(visible_count), Value());
 }
 
 sql::VirtualRows read_settings(sql::SessionContext& context) {
@@ -61,96 +50,58 @@ sql::VirtualRows read_settings(sql::SessionContext& context) {
   return rows;
 }
 
-sql::VirtualRows read_activity(sql::SessionContext& context) {
+void add_activity_row(const SessionStatus& status, const sql::Authorizer& authorizer,
+                      RowBuilder& rows) {
   // Indexed by SessionState.
   constexpr std::string_view kStateNames[] = {"idle", "active", "idle in transaction",
                                               "idle in transaction (aborted)"};
-  sql::VirtualRows rows;
-  const sql::Authorizer authorizer(context);
-  get_session(context).get_server().sessions.visit_sessions([&](const SessionStatus& status) {
-    const std::lock_guard lock(status.mutex);
-    const bool is_waiting = status.is_waiting_for_lock;
-    rows.push_back(
-        {Value::from_text(status.database_name), Value::from_integer(status.process_id),
-         Value::from_text(status.user_name), Value::from_text(status.application_name),
-         Value::from_text(status.client_address.host),
-         Value::from_integer(status.client_address.port), Value::from_integer(status.start_time),
-         make_time_or_null(status.transaction_start_time),
-         make_time_or_null(status.statement_start_time),
-         make_text_or_null(is_waiting ? "Lock" : ""), make_text_or_null(is_waiting ? "object" : ""),
-         Value::from_text(kStateNames[static_cast<size_t>(status.state.load())]),
-         Value::from_text(status.query),
-         Value::from_text(status.is_replication ? "walsender" : "client backend")});
-    if (!authorizer.has_privileges_of(status.user_oid)) {
-      hide_columns(rows.back(), kPublicActivityColumnCount);
-      rows.back()[kQueryColumnIndex] = Value::from_text("<insufficient privilege>");
-    }
-  });
-  return rows;
+  const LockGuard lock(status.mutex);
+  rows.add_row({{"datid", sql::kDatabaseOid},
+                {"datname", status.database_name},
+                {"pid", status.process_id},
+                {"usesysid", status.user_oid},
+                {"usename", status.user_name},
+                {"application_name", status.application_name},
+                {"query", "<insufficient privilege>"}});
+  if (!authorizer.has_privileges_of(status.user_oid)) {
+    return;
+  }
+  const bool is_waiting = status.is_waiting_for_lock;
+  const WallTime transaction_time = status.transaction_start_time;
+  const WallTime statement_time = status.statement_start_time;
+  rows.update_last_row({{"client_addr", status.client_address.host},
+                        {"client_port", status.client_address.port},
+                        {"backend_start", status.start_time},
+                        {"xact_start", make_nullable(transaction_time != 0, transaction_time)},
+                        {"query_start", make_nullable(statement_time != 0, statement_time)},
+                        {"state_change", std::max({status.start_time, statement_time,
+                                                   status.statement_end_time.load()})},
+                        {"wait_event_type", make_nullable(is_waiting, "Lock")},
+                        {"wait_event", make_nullable(is_waiting, "object")},
+                        {"state", kStateNames[static_cast<size_t>(status.state.load())]},
+                        {"query", status.query},
+                        {"backend_type", status.is_replication ? "walsender" : "client backend"}});
 }
 
-// Only the primary knows the standbys' positions, so it lists the cascading ones too.
-void append_standby_rows(const ServerContext& server, sql::VirtualRows& rows) {
-  const replication::Status status = server.node.get_replicator().get_status();
-  for (const replication::PeerStatus& peer : status.peers) {
-    if (!status.leadership.is_primary || !peer.is_reachable) {
-      continue;
-    }
-    const replication::Member* member = status.membership.find_member(peer.id);
-    const runtime::Address address = runtime::parse_address(member->peer_address);
-    const Value flush_lsn = make_lsn_or_null(peer.flush_lsn);
-    rows.push_back({{},
-                    {},
-                    Value::from_text(member->name),
-                    Value::from_text(address.host),
-                    Value::from_integer(address.port),
-                    {},
-                    Value::from_text("streaming"),
-                    {},
-                    flush_lsn,
-                    flush_lsn,
-                    {},
-                    Value::from_text("quorum")});
-  }
-}
-
-sql::VirtualRows read_replication(sql::SessionContext& context) {
-  const ServerContext& server = get_session(context).get_server();
-  sql::VirtualRows rows;
-  append_standby_rows(server, rows);
-  const sql::Authorizer authorizer(context);
-  if (!authorizer.is_superuser()) {
-    for (types::Row& row : rows) {
-      hide_columns(row, kPublicReplicationColumnCount);
-    }
-  }
-  server.sessions.visit_sessions([&](const SessionStatus& status) {
-    if (!status.is_replication) {
-      return;
-    }
-    const std::lock_guard lock(status.mutex);
-    const StreamStatus& stream = status.stream;
-    rows.push_back(
-        {Value::from_integer(status.process_id), Value::from_text(status.user_name),
-         Value::from_text(status.application_name), Value::from_text(status.client_address.host),
-         Value::from_integer(status.client_address.port), Value::from_integer(status.start_time),
-         Value::from_text(stream.is_streaming ? "streaming" : "startup"),
-         make_lsn_or_null(stream.sent_lsn), make_lsn_or_null(stream.write_lsn),
-         make_lsn_or_null(stream.flush_lsn), make_lsn_or_null(stream.replay_lsn),
-         Value::from_text("async")});
-    if (!authorizer.is_superuser()) {
-      hide_columns(rows.back(), authorizer.has_privileges_of(status.user_oid)
-                                    ? kOwnReplicationColumnCount
-                                    : kPublicReplicationColumnCount);
-    }
-  });
-  return rows;
+void add_activity_rows(const catalog::Catalog&, RowBuilder& rows) {
+  const sql::Authorizer authorizer(rows.get_session());
+  get_session(rows.get_session())
+      .get_server()
+      .sessions.visit_sessions([&](const SessionStatus& status) {
+        // The argument of pg_stat_get_activity selects a session unless it is NULL.
+        const std::span<const Value> arguments = rows.get_arguments();
+        if (arguments.empty() || arguments[0].is_null() ||
+            arguments[0].get_integer() == status.process_id) {
+          add_activity_row(status, authorizer, rows);
+        }
+      });
 }
 
 }  // namespace
 
-void register_statistics_views(sql::VirtualTableRegistry& tables) {
-  using types::kInt4, types::kName, types::kPgLsn, types::kText, types::kTimestamptz;
+void register_statistics_views(sql::VirtualTableRegistry& tables,
+                               sql::FunctionRegistry& functions) {
+  using types::kText;
   tables.add_table({.name = "pg_settings",
                     .columns = {{"name", kText},
                                 {"setting", kText},
@@ -164,36 +115,20 @@ void register_statistics_views(sql::VirtualTableRegistry& tables) {
                                 {"sourcefile", kText},
                                 {"pending_restart", types::kBool}},
                     .read_rows = read_settings});
-  tables.add_table({.name = "pg_stat_activity",
-                    .columns = {{"datname", kName},
-                                {"pid", kInt4},
-                                {"usename", kName},
-                                {"application_name", kText},
-                                {"client_addr", kText},
-                                {"client_port", kInt4},
-                                {"backend_start", kTimestamptz},
-                                {"xact_start", kTimestamptz},
-                                {"query_start", kTimestamptz},
-                                {"wait_event_type", kText},
-                                {"wait_event", kText},
-                                {"state", kText},
-                                {"query", kText},
-                                {"backend_type", kText}},
-                    .read_rows = read_activity});
-  tables.add_table({.name = "pg_stat_replication",
-                    .columns = {{"pid", kInt4},
-                                {"usename", kName},
-                                {"application_name", kText},
-                                {"client_addr", kText},
-                                {"client_port", kInt4},
-                                {"backend_start", kTimestamptz},
-                                {"state", kText},
-                                {"sent_lsn", kPgLsn},
-                                {"write_lsn", kPgLsn},
-                                {"flush_lsn", kPgLsn},
-                                {"replay_lsn", kPgLsn},
-                                {"sync_state", kText}},
-                    .read_rows = read_replication});
+  constexpr std::string_view kActivityColumns =
+      "datid:oid datname:name pid:int4 leader_pid:int4 usesysid:oid usename:name "
+      "application_name:text client_addr:text client_hostname:text client_port:int4 "
+      "backend_start:timestamptz xact_start:timestamptz query_start:timestamptz "
+      "state_change:timestamptz wait_event_type:text wait_event:text state:text query:text "
+      "backend_type:text";
+  sql::system::add_relations(
+      tables, "pg_catalog",
+      {{"pg_stat_activity", kInvalidOid, kActivityColumns, add_activity_rows}});
+  sql::system::add_table_function(
+      functions, {"pg_stat_get_activity", kInvalidOid, kActivityColumns, add_activity_rows},
+      {types::kInt4});
+  register_wal_views(tables, functions);
+  register_counter_views(tables, functions);
 }
 
 }  // namespace walshift::server

@@ -27,22 +27,45 @@ std::string format_table_name(const sql::Node& statement) {
                           ".");
 }
 
+std::vector<std::string> get_column_names(const ResultColumns& columns) {
+  std::vector<std::string> names(columns.size());
+  std::ranges::transform(columns, names.begin(), &sql::ResultColumn::name);
+  return names;
+}
+
+PreparedStatementPtr prepare_select(Session& session, const sql::Node& statement,
+                                    std::string_view columns) {
+  const std::string text = fmt::format("SELECT {} FROM {}", columns, format_table_name(statement));
+  return std::make_shared<PreparedStatement>(session,
+                                             session.get_engine().parse_statements(text).front());
+}
+
 // Returns the query whose result has the columns that the statement copies.
 PreparedStatementPtr prepare_source_query(Session& session, const NodePtr& statement) {
   if (const sql::Node& query = (*statement)["query"]) {
     return prepare_nested_query(session, statement, query);
   }
-  const std::string columns = join_identifiers((*statement)["attlist"].get_strings(), ", ");
-  const std::string text = fmt::format("SELECT {} FROM {}", columns.empty() ? "*" : columns,
-                                       format_table_name(*statement));
-  return std::make_shared<PreparedStatement>(session,
-                                             session.get_engine().parse_statements(text).front());
-}
-
-std::vector<std::string> get_column_names(const ResultColumns& columns) {
-  std::vector<std::string> names(columns.size());
-  std::ranges::transform(columns, names.begin(), &sql::ResultColumn::name);
-  return names;
+  const sql::Node& names = (*statement)["attlist"];
+  PreparedStatementPtr query = prepare_select(
+      session, *statement, names ? join_identifiers(names.get_strings(), ", ") : "*");
+  const auto is_generated = [&](const sql::ResultColumn& column) {
+    const catalog::Table* table =
+        session.get_transaction().get_catalog()->find_table(column.table_oid);
+    return table != nullptr && column.attribute_number > 0 &&
+           table->get_column(column.attribute_number).is_generated();
+  };
+  ResultColumns columns = *query->find_result_columns();
+  const auto generated = std::ranges::find_if(columns, is_generated);
+  if (generated == columns.end()) {
+    return query;
+  }
+  if (names) {
+    throw Error(sql_state::kInvalidColumnReference, "column \"{}\" is a generated column",
+                generated->name)
+        .with_detail("Generated columns cannot be used in COPY.");
+  }
+  std::erase_if(columns, is_generated);
+  return prepare_select(session, *statement, join_identifiers(get_column_names(columns), ", "));
 }
 
 Format get_wire_format(const CopyOptions& options) {
@@ -104,7 +127,7 @@ void check_unambiguous_date(std::string_view text) {
   if (second != 0 && second != first) {
     throw Error(sql_state::kInvalidDatetimeFormat,
                 "the order of day and month is ambiguous in \"{}\"", text)
-        .with_hint("Write dates as YYYY-MM-DD, or run SET DateStyle = MDY if the month is first.");
+        .with_hint("Write dates as YYYY-MM-DD, or run SET DateStyle = MDY or DMY.");
   }
 }
 
@@ -125,9 +148,10 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
   });
 
   const Settings::Overrides& overrides = session.get_settings().get_overrides();
-  const Setting date_style = resolve_setting("DateStyle");
   const bool has_date_order =
-      overrides.session_values.contains(date_style) || overrides.local_values.contains(date_style);
+      overrides.session_values.contains(Setting::kDateStyle) ||
+      overrides.local_values.contains(Setting::kDateStyle) ||
+      session.get_format_options().datetime_style.order != types::DateOrder::kMdy;
 
   size_t column_index = columns.size();  // Less while a field is converted.
   const auto read_row = [&](std::span<types::Value> row) {
@@ -209,7 +233,8 @@ uint64_t copy_to_client(Session& session, PreparedStatement& query, const sql::N
       }
       output += options.delimiter;
     }
-    output.back() = '\n';
+    output.resize(output.size() - (columns.empty() ? 0 : 1));
+    output += '\n';
   };
   uint64_t row_count = 0;
   for (; cursor->fetch_row(); ++row_count) {
@@ -237,11 +262,34 @@ CursorPtr execute_copy(Session& session, const NodePtr& statement) {
     throw_unsupported("COPY FROM with WHERE");
   }
   const PreparedStatementPtr query = prepare_source_query(session, statement);
+<<<<<<< HEAD
   const CopyOptions options = resolve_copy_options(*statement, *query);
   const uint64_t row_count = (*statement)["is_from"].get_boolean()
                                  ? copy_from_client(session, format_table_name(*statement),
                                                     *query->find_result_columns(), options)
                                  : copy_to_client(session, *query, *statement);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const ResultColumns* columns = query->find_result_columns();
+  if (columns == nullptr || columns->empty()) {
+    throw_unsupported("COPY without columns");
+  }
+  const CopyOptions options = parse_copy_options(*statement, get_column_names(*columns));
+  const uint64_t row_count =
+      (*statement)["is_from"].get_boolean()
+          ? copy_from_client(session, format_table_name(*statement), *columns, options)
+          : copy_to_client(session, *query, options);
+=======
+  const ResultColumns* columns = query->find_result_columns();
+  if (columns == nullptr ||
+      (columns->empty() && ((*statement)["is_from"].get_boolean() || (*statement)["options"]))) {
+    throw_unsupported("COPY without columns");
+  }
+  const CopyOptions options = parse_copy_options(*statement, get_column_names(*columns));
+  const uint64_t row_count =
+      (*statement)["is_from"].get_boolean()
+          ? copy_from_client(session, format_table_name(*statement), *columns, options)
+          : copy_to_client(session, *query, options);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   return make_result(fmt::format("COPY {}", row_count));
 }
 

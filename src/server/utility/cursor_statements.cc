@@ -6,9 +6,8 @@ namespace {
 
 // Bits of DeclareCursorStmt.options, from parsenodes.h.
 constexpr std::pair<int64_t, std::string_view> kUnsupportedOptions[] = {
-    {0x01, "DECLARE BINARY CURSOR"},
-    {0x02, "DECLARE SCROLL CURSOR"},
-    {0x20, "DECLARE CURSOR WITH HOLD"}};
+    {0x01, "DECLARE BINARY CURSOR"}, {0x02, "DECLARE SCROLL CURSOR"}};
+constexpr int64_t kHoldOption = 0x20;
 
 // Yields the next rows of another portal.
 class FetchCursor final : public sql::Cursor {
@@ -44,11 +43,28 @@ CursorPtr execute_declare(Session& session, const sql::Node& statement, const Po
       throw_unsupported(construct);
     }
   }
-  if (!session.get_transaction_block().is_in_block()) {
+  const bool is_holdable = (statement["options"].get_integer() & kHoldOption) != 0;
+  if (is_holdable && statement["query"]["lockingClause"]) {
+    throw_unsupported("DECLARE CURSOR WITH HOLD with a locking clause");
+  }
+  for (const sql::Node& definition : statement["query"]["withClause"]["ctes"]) {
+    if (!definition["ctequery"].has_type("SelectStmt")) {
+      throw_unsupported("DECLARE CURSOR with a data-modifying statement in WITH");
+    }
+  }
+  if (!is_holdable && !session.get_transaction_block().is_in_block()) {
     throw make_no_block_error("DECLARE CURSOR");
   }
+<<<<<<< HEAD
   session.get_statements().add_portal(statement["portalname"].get_string(), query);
   query->start(session, /*is_described=*/false);  // Fixes the cursor's snapshot.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  session.get_statements().add_portal(statement["portalname"].get_string(), query);
+  query->start(session);  // Fixes the cursor's snapshot.
+=======
+  session.get_statements().add_portal(statement["portalname"].get_string(), query, is_holdable);
+  query->start(session);  // Fixes the cursor's snapshot.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   return make_result("DECLARE CURSOR");
 }
 
@@ -64,10 +80,12 @@ std::optional<ResultColumns> describe_fetch(Session& session, const sql::Node& s
 
 CursorPtr execute_fetch(Session& session, const NodePtr& statement) {
   const int64_t max_row_count = (*statement)["howMany"].get_integer();
-  if ((*statement)["direction"].get_string() != "FETCH_FORWARD" || max_row_count <= 0) {
+  PortalPtr portal = session.get_statements().get_portal((*statement)["portalname"].get_string());
+  // A count of 0 repeats the current row. Without one, clients use it to get the columns.
+  if ((*statement)["direction"].get_string() != "FETCH_FORWARD" ||
+      max_row_count < (portal->is_on_row() ? 1 : 0)) {
     throw_unsupported("FETCH or MOVE other than FORWARD with a positive count");
   }
-  PortalPtr portal = session.get_statements().get_portal((*statement)["portalname"].get_string());
   session.wait_for_lease();
   portal->start(session);
   if (!(*statement)["ismove"]) {

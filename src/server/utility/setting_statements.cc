@@ -1,31 +1,10 @@
-#include <fmt/format.h>
-
 #include "server/session/session.h"
+#include "server/settings/set_syntax.h"
 #include "server/utility/utility.h"
 #include "transaction/database.h"
-#include "types/identifier.h"
 
 namespace walshift::server {
 namespace {
-
-// Returns the value that a VariableSetStmt assigns, or nullopt for the default.
-std::optional<std::string> get_assigned_text(const Session& session, const sql::Node& statement) {
-  const std::string& name = statement["name"].get_string();
-  const std::string& kind = statement["kind"].get_string();
-  std::optional<std::string> text;
-  if (kind == "VAR_SET_CURRENT") {
-    text = session.find_setting(name);
-  } else if (kind == "VAR_SET_VALUE") {
-    std::vector<std::string> elements;
-    for (const sql::Node& argument : statement["args"]) {
-      const std::string element = format_constant(argument);
-      elements.push_back(
-          find_setting(name) == Setting::kSearchPath ? types::quote_identifier(element) : element);
-    }
-    text = fmt::to_string(fmt::join(elements, ", "));
-  }
-  return text;
-}
 
 void import_snapshot(Session& session, const std::string& name) {
   transaction::Transaction& transaction = session.get_transaction();
@@ -34,21 +13,11 @@ void import_snapshot(Session& session, const std::string& name) {
                 "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
                 "REPEATABLE READ");
   }
-  transaction.import_snapshot(transaction.get_database().find_exported_snapshot(name));
+  transaction.get_visibility().import_snapshot(
+      transaction.get_database().find_exported_snapshot(name));
 }
 
 }  // namespace
-
-std::string format_constant(const sql::Node& constant) {
-  if (!constant.has_type("A_Const")) {
-    throw_unsupported("SET TIME ZONE INTERVAL");
-  }
-  if (const sql::Node& integer = constant["ival"]) {
-    return std::to_string(integer["ival"].get_integer());
-  }
-  return constant["fval"] ? constant["fval"]["fval"].get_string()
-                          : constant["sval"]["sval"].get_string();
-}
 
 void reset_all_settings(Session& session) {
   // As in PostgreSQL, RESET ALL keeps the role.

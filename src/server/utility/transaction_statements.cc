@@ -1,4 +1,5 @@
 #include "server/session/session.h"
+#include "server/settings/set_syntax.h"
 #include "server/utility/utility.h"
 
 namespace walshift::server {
@@ -83,15 +84,9 @@ std::string execute_savepoint_statement(TransactionBlock& block, std::string_vie
 
 void apply_transaction_modes(Session& session, const sql::Node& modes, std::string_view name_prefix,
                              bool is_local) {
-  // The isolation level goes last, because SERIALIZABLE requires READ ONLY.
-  for (const bool is_isolation_pass : {false, true}) {
-    for (const sql::Node& mode : modes) {
-      const std::string& name = mode["defname"].get_string();
-      if ((name == "transaction_isolation") == is_isolation_pass) {
-        session.set_setting(std::string(name_prefix) + name, format_constant(mode["arg"]),
-                            is_local);
-      }
-    }
+  for (const sql::Node& mode : modes) {
+    session.set_setting(std::string(name_prefix) + mode["defname"].get_string(),
+                        format_constant(mode["arg"]), is_local);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "node/node.h"
 #include "server/session/session.h"
+#include "server/subscription/statements.h"
 
 namespace walshift::server {
 namespace {
@@ -41,6 +42,12 @@ CursorPtr execute_unlisten(Session& /*session*/, const NodePtr& /*statement*/) {
   return make_result("UNLISTEN");
 }
 
+CursorPtr execute_subscription(Session& session, const NodePtr& statement) {
+  return make_result(execute_subscription_statement(session, *statement));
+}
+
+constexpr Utility kSubscriptionUtility{.execute = execute_subscription};
+
 constexpr Utility kUtilities[] = {
     {"AlterSystemStmt", execute_alter_system},
     {"CheckPointStmt", execute_checkpoint},
@@ -61,6 +68,9 @@ constexpr Utility kUtilities[] = {
 }  // namespace
 
 const Utility* find_utility(const sql::Node& statement) {
+  if (is_subscription_statement(statement)) {
+    return &kSubscriptionUtility;
+  }
   const Utility* utility = std::ranges::find(kUtilities, statement.get_type(), &Utility::node_type);
   return utility != std::end(kUtilities) ? utility : nullptr;
 }

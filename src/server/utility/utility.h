@@ -22,7 +22,6 @@ CursorPtr execute_set(Session& session, const NodePtr& statement);
 CursorPtr execute_alter_system(Session& session, const NodePtr& statement);
 CursorPtr execute_show(Session& session, const NodePtr& statement);
 std::optional<ResultColumns> describe_show(Session& session, const sql::Node& statement);
-std::string format_constant(const sql::Node& constant);
 void reset_all_settings(Session& session);
 
 // prepared_statements.cc

@@ -48,9 +48,9 @@ SecuredObject describe_object(const Catalog& catalog, Oid oid) {
     object = {relation.table->is_view() ? "view" : "table", relation.table->name,
               relation.table->schema_oid, kAllOnTable};
   } else if (const catalog::Sequence* sequence = relation.sequence) {
-    object = {"sequence", sequence->name, sequence->schema_oid, kSelect | kUpdate | kUsage};
+    object = {"sequence", sequence->name, sequence->schema_oid, kAllOnSequence};
   } else if (const catalog::Schema* schema = catalog.find_schema(oid)) {
-    object = {"schema", schema->name, kInvalidOid, kUsage | kCreate};
+    object = {"schema", schema->name, kInvalidOid, kAllOnSchema};
     public_privileges = oid < catalog::kFirstUserOid ? kUsage : kNone;
   } else if (const catalog::Enum* type = catalog.find_enum(oid)) {
     object = {"type", type->name, type->schema_oid};
@@ -79,11 +79,23 @@ std::string get_owner_name(const Catalog& catalog, Oid object_oid) {
   return get_role_name(catalog, get_owner_oid(catalog, object_oid));
 }
 
-std::vector<std::string> format_grants(const Catalog& catalog, Oid object_oid) {
-  const catalog::ObjectAccess access = describe_object(catalog, object_oid).access;
-  const auto format_role = [&](Oid oid) {
-    return oid == kPublicRoleOid ? "" : quote_role_name(get_role_name(catalog, oid));
-  };
+std::string format_grant_role(const Catalog& catalog, Oid role_oid) {
+  return role_oid == kPublicRoleOid ? "" : quote_role_name(get_role_name(catalog, role_oid));
+}
+
+std::vector<const catalog::DefaultGrants*> list_default_grants(const Catalog& catalog,
+                                                               const Role& role) {
+  std::vector<const catalog::DefaultGrants*> entries;
+  for (const catalog::DefaultGrants& entry : role.default_grants) {
+    if (entry.schema_oid == kInvalidOid || catalog.find_schema(entry.schema_oid) != nullptr) {
+      entries.push_back(&entry);
+    }
+  }
+  return entries;
+}
+
+std::vector<std::string> format_grants(const Catalog& catalog,
+                                       const catalog::ObjectAccess& access) {
   std::vector<std::string> items;
   for (const catalog::Grant& grant : access.grants) {
     std::string letters;
@@ -92,8 +104,8 @@ std::vector<std::string> format_grants(const Catalog& catalog, Oid object_oid) {
         letters += kPrivilegeLetters[bit];
       }
     }
-    items.push_back(fmt::format("{}={}/{}", format_role(grant.grantee_oid), letters,
-                                format_role(access.owner_oid)));
+    items.push_back(fmt::format("{}={}/{}", format_grant_role(catalog, grant.grantee_oid), letters,
+                                format_grant_role(catalog, access.owner_oid)));
   }
   return items;
 }

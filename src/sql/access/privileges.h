@@ -29,6 +29,8 @@ inline constexpr Privileges kConnect = 1 << 10;
 inline constexpr Privileges kOwnership = 1 << 30;  // Cannot be granted.
 inline constexpr Privileges kAllOnTable =
     kInsert | kSelect | kUpdate | kDelete | kTruncate | kReferences | kTrigger;
+inline constexpr Privileges kAllOnSequence = kSelect | kUpdate | kUsage;
+inline constexpr Privileges kAllOnSchema = kUsage | kCreate;
 }  // namespace privilege
 
 inline constexpr Oid kPublicRoleOid = kInvalidOid;
@@ -50,7 +52,15 @@ Oid get_owner_oid(const catalog::Catalog& catalog, Oid object_oid);
 std::string get_owner_name(const catalog::Catalog& catalog, Oid object_oid);
 
 // Returns the grants as PostgreSQL's aclitem texts, such as "reader=r/postgres".
-std::vector<std::string> format_grants(const catalog::Catalog& catalog, Oid object_oid);
+std::vector<std::string> format_grants(const catalog::Catalog& catalog,
+                                       const catalog::ObjectAccess& access);
+
+// Omits the entries whose schema was dropped.
+std::vector<const catalog::DefaultGrants*> list_default_grants(const catalog::Catalog& catalog,
+                                                               const catalog::Role& role);
+
+// Returns a role as an aclitem names it.
+std::string format_grant_role(const catalog::Catalog& catalog, Oid role_oid);
 
 // Returns kNone if `name`, in lower case, is not a privilege.
 Privileges parse_privilege(std::string_view name);

@@ -3,7 +3,6 @@
 #include "sql/binder/grouping.h"
 #include "sql/binder/modify_binder.h"
 #include "sql/binder/query_binder.h"
-#include "sql/parser/statement_name.h"
 
 namespace walshift::sql {
 
@@ -15,18 +14,10 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
         oid == kInvalidOid ? types::kUnknown : environment.catalog.get_type_info(oid).oid);
   }
   Scope scope(state);
-  BoundStatement result;
-  if (statement.has_type("SelectStmt")) {
-    result.body = std::move(*bind_query(statement, scope));
-  } else if (statement.has_type("InsertStmt")) {
-    result.body = bind_insert(statement, scope);
-  } else if (statement.has_type("UpdateStmt")) {
-    result.body = bind_update(statement, scope);
-  } else if (statement.has_type("DeleteStmt")) {
-    result.body = bind_delete(statement, scope);
-  } else {
-    throw_unsupported(get_statement_name(statement));
-  }
+  state.top_with_clause = &statement["withClause"];
+  BoundStatement result{statement.has_type("SelectStmt") ? std::move(*bind_query(statement, scope))
+                                                         : bind_modification(statement, scope),
+                        std::move(state.writing_tables)};
   for (size_t index = 0; index < state.parameter_types.size(); ++index) {
     if (state.parameter_types[index].oid == types::kUnknown) {
       throw_indeterminate_parameter(index);
@@ -38,6 +29,7 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
   result.named_sequence_oids = std::move(state.named_sequence_oids);
   result.needs_literals = state.needs_literals;
   result.literal_zone = state.literal_zone;
+  result.literal_style = state.literal_style;
   result.enclosing_view_oids = std::move(state.enclosing_view_oids);
   return result;
 }

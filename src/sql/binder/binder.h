@@ -29,6 +29,8 @@ struct BindEnvironment {
   const types::EnumResolver* enums = nullptr;
   // If set, timestamptz literals are read in this zone instead of at each execution.
   std::optional<types::TimeZone> time_zone;
+  // For literals. Without `time_zone`, one that the default style reads differently gets 0A000.
+  types::DatetimeStyle datetime_style;
   bool uses_unicode_rules = catalog.has_unicode_rules();  // For the default collation.
 };
 

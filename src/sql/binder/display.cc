@@ -1,11 +1,15 @@
 #include "sql/binder/display.h"
 
+#include <re2/re2.h>
+
 #include <set>
 
 #include "sql/binder/deparse.h"
 #include "sql/binder/printer.h"
 #include "sql/binder/query_binder.h"
 #include "sql/parser/parser.h"
+#include "types/identifier.h"
+#include "types/text.h"
 
 namespace walshift::sql {
 namespace {
@@ -46,12 +50,36 @@ std::map<catalog::AttributeNumber, std::string> list_used_columns(
   return names;
 }
 
-// Returns whether a new view with the text of `view` would read the same relations and columns.
-bool is_stored_query_current(const catalog::Table& view, const BindEnvironment& environment) {
+// Returns the stored query with a schema before each name of a relation or type, for a session with
+// another search path, such as pg_dump's.
+std::string qualify_source_names(const catalog::Table& view, const catalog::Catalog& catalog) {
+  std::map<uint32_t, std::string, std::greater<>> schema_names;
+  for (const catalog::ViewSource& source : view.view_sources) {
+    const catalog::Enum* type = source.schema_name.empty()
+                                    ? catalog.find_enum(types::get_scalar_type(source.relation_oid))
+                                    : nullptr;
+    schema_names[source.position] =
+        type != nullptr ? catalog.find_schema(type->schema_oid)->name : source.schema_name;
+  }
+  static const RE2 qualifier(R"((?:(?:"[^"]*")+|[\w$[:^ascii:]]+)\s*\.)");
+  std::string text = view.view_query;
+  for (const auto& [position, schema_name] : schema_names) {
+    const size_t offset = types::get_character_prefix(text, position - 1).size();
+    if (re2::StringPiece rest(text.data() + offset, text.size() - offset);
+        !RE2::Consume(&rest, qualifier)) {
+      text.insert(offset, types::quote_identifier(schema_name) + '.');
+    }
+  }
+  return text;
+}
+
+// Returns whether a new view with `text` would read the same relations and columns as `view`.
+bool is_query_current(const std::string& text, const catalog::Table& view,
+                      const BindEnvironment& environment) {
   try {
     return std::ranges::equal(
-        bind_view_query(*parse_sql(view.view_query).front().root, environment).sources,
-        view.view_sources, [](const catalog::ViewSource& left, const catalog::ViewSource& right) {
+        bind_view_query(*parse_sql(text).front().root, environment).sources, view.view_sources,
+        [](const catalog::ViewSource& left, const catalog::ViewSource& right) {
           return left.relation_oid == right.relation_oid &&
                  list_used_columns(left) == list_used_columns(right);
         });
@@ -86,7 +114,8 @@ std::string display_index_key(std::string_view text, const catalog::Table& table
 
 std::optional<std::string> find_visible_default(const catalog::Column& column,
                                                 const BindEnvironment& environment) {
-  const std::string& text = column.default_expression;
+  const std::string& text =
+      column.is_generated() ? column.generation_expression : column.default_expression;
   if (text.empty() || column.identity != catalog::Identity::kNone) {
     return std::nullopt;
   }
@@ -104,7 +133,8 @@ std::optional<std::string> find_visible_default(const catalog::Column& column,
          resolve_type_name((*operand)["typeName"], environment) == column.type) {
     operand = &(*operand)["arg"];
   }
-  if ((*operand)["isnull"] && get_literal_type(column.type) == column.type) {
+  if ((*operand)["isnull"] && !column.is_generated() &&
+      get_literal_type(column.type) == column.type) {
     return std::nullopt;
   }
   return (*expression)["isnull"] || (*expression)["sval"]
@@ -115,7 +145,9 @@ std::optional<std::string> find_visible_default(const catalog::Column& column,
 std::optional<std::string> display_default(const catalog::Column& column,
                                            const DisplayOptions& options) {
   const std::optional<std::string> text = find_visible_default(column, options.environment);
-  return text ? std::optional(display_expressions(*text, nullptr, options)) : std::nullopt;
+  return text && !column.is_generated()
+             ? std::optional(display_expressions(*text, nullptr, options))
+             : std::nullopt;
 }
 
 std::optional<std::string> display_view(const catalog::Table& view, const DisplayOptions& options) {
@@ -128,8 +160,13 @@ std::optional<std::string> display_view(const catalog::Table& view, const Displa
   if (const std::string text = print_definition("", nullptr, options, print_view); !text.empty()) {
     return text + ';';
   }
-  return is_stored_query_current(view, options.environment) ? std::optional(view.view_query + ';')
-                                                            : std::nullopt;
+  for (const std::string& text :
+       {view.view_query, qualify_source_names(view, options.environment.catalog)}) {
+    if (is_query_current(text, view, options.environment)) {
+      return text + ';';
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace walshift::sql

@@ -12,6 +12,8 @@
 #include "sql/binder/record.h"
 #include "sql/binder/view_binder.h"
 #include "types/compare.h"
+#include "types/identifier.h"
+#include "types/text.h"
 
 namespace walshift::sql {
 namespace {
@@ -122,9 +124,9 @@ OutputColumn resolve_column_reference(const Node& node, Scope& scope) {
   if (ends_with_star(node["fields"])) {
     return {make_whole_row(scope.get_relation(qualifier), scope)};
   }
-  if (const OutputColumn* column =
-          qualifier.empty() ? scope.find_column(name)
-                            : find_column_by_name(scope.get_relation(qualifier).columns, name)) {
+  if (const OutputColumn* column = qualifier.empty()
+                                       ? scope.find_column(name)
+                                       : scope.get_relation(qualifier).find_column(name)) {
     record_column_use(*column, scope.state);
     return *column;
   }
@@ -278,7 +280,28 @@ Expression bind_collation(const Node& node, Scope& scope) {
   return operand;
 }
 
+// A value of type name is an array of "char" that starts at 0 and is padded with zeros.
+Expression bind_name_subscript(Expression name, const Node& index, Scope& scope) {
+  static const Function function{
+      .name = "name_subscript",
+      .parameters = {types::kName, types::kInt4},
+      .result_type = types::kChar,
+      .evaluate = [](const FunctionCall& call) {
+        const std::string_view text = call[0].get_text();
+        const auto offset = static_cast<size_t>(call[1].get_integer());
+        return offset > types::kMaxNameSize
+                   ? types::Value()
+                   : types::Value::from_integer(
+                         offset < text.size() ? static_cast<uint8_t>(text[offset]) : 0);
+      }};
+  return make_call({&function, {types::kName, types::kInt4}, {0, 1}, types::kChar},
+                   make_list(std::move(name), bind_expression(index, scope)), scope);
+}
+
 Expression bind_subscript(Expression array, const Node& indices, Scope& scope) {
+  if (array.type.oid == types::kName && !indices["is_slice"].get_boolean()) {
+    return bind_name_subscript(std::move(array), indices["uidx"], scope);
+  }
   const types::Type element_type(types::get_element_type(array.type.oid), array.type.typmod);
   if (element_type.oid == kInvalidOid) {
     throw Error(sql_state::kDatatypeMismatch,

@@ -46,14 +46,25 @@ bool may_have_abbreviation(std::string_view literal) {
 }
 
 // True if `literal` has the same value in every time zone.
+<<<<<<< HEAD
 bool has_explicit_zone(std::string_view literal, Oid type) {
   static const types::FormatOptions shifted{*types::TimeZone::parse_setting("1")};
   if (may_have_abbreviation(literal)) {
     return false;
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+bool has_explicit_zone(std::string_view literal, Oid type) {
+  static const types::FormatOptions shifted{*types::TimeZone::parse_setting("1")};
+=======
+bool has_explicit_zone(std::string_view literal, Oid type, types::DatetimeStyle style) {
+  static const types::TimeZone shifted_zone = *types::TimeZone::parse_setting("1");
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   try {
-    return types::compare_values(types::parse_text(literal, type),
-                                 types::parse_text(literal, type, shifted), type) == 0;
+    return types::compare_values(
+               types::parse_text(literal, type, {.datetime_style = style}),
+               types::parse_text(literal, type,
+                                 {.time_zone = shifted_zone, .datetime_style = style}),
+               type) == 0;
   } catch (const Error& error) {
     if (error.get_state() != sql_state::kDatetimeFieldOverflow) {
       throw;
@@ -62,11 +73,58 @@ bool has_explicit_zone(std::string_view literal, Oid type) {
   }
 }
 
+// False if the cast of `constant` to `type` has the same result in every DatetimeStyle.
+bool may_depend_on_style(const Expression& constant, Oid type) {
+  const auto has_style = [](Oid oid) {
+    oid = types::get_scalar_type(oid);
+    return oid == types::kDate || oid == types::kTimestamp || oid == types::kTimestamptz ||
+           oid == types::kInterval;
+  };
+  if (constant.value.is_null() || has_style(constant.type.oid) == has_style(type)) {
+    return false;
+  }
+  if (constant.type.oid != types::kUnknown) {
+    return true;
+  }
+  const std::string_view literal = constant.value.get_text();
+  const bool starts_with_year = literal.find_first_not_of("0123456789") == 4;
+  return type == types::kInterval ? literal.find('-') != literal.npos : !starts_with_year;
+}
+
+// A definition is stored as text, which every session reads in the default style.
+void check_stored_constant(const Expression& constant, const types::Value& expected,
+                           types::Type type, CastContext context) {
+  try {
+    if (types::cast_value(constant.value, constant.type.oid, type, context) == expected) {
+      return;
+    }
+  } catch (const Error& error) {
+    if (!error.get_state().starts_with("22")) {
+      throw;
+    }
+  }
+  throw Error(
+      sql_state::kFeatureNotSupported,
+      "a definition whose constant \"{}\" depends on DateStyle or IntervalStyle is not supported",
+      types::format_text(constant.value, constant.type.oid))
+      .with_hint("Write the constant in the format of ISO 8601.");
+}
+
 // Converts `constant` now if every execution must see the same value.
 void fold_cast(Expression& constant, types::Type type, CastContext context, BindState& state) {
   const BindEnvironment& environment = state.environment;
   const Oid source = constant.type.oid;
   const bool is_literal = source == types::kUnknown;
+  // A prepared statement, a view or a default can run in another style than it was bound in.
+  if (!is_literal && environment.time_zone &&
+      (types::is_string_type(source) || types::is_string_type(type.oid)) &&
+      may_depend_on_style(constant, type.oid)) {
+    return;
+  }
+  const bool uses_style = !state.is_stored_expression && state.expanding_views.empty() &&
+                          may_depend_on_style(constant, type.oid);
+  const types::DatetimeStyle style =
+      uses_style ? environment.datetime_style : types::DatetimeStyle();
   // A plan lasts only as long as its catalog.
   const bool is_catalog_name =
       is_literal && (types::is_user_type(type.oid) ||
@@ -77,10 +135,11 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
         types::get_scalar_type(type.oid) != types::kTimestamptz) {
       return;
     }
-    if (!state.literal_zone && !has_explicit_zone(constant.value.get_text(), type.oid)) {
+    if (!state.literal_zone && !has_explicit_zone(constant.value.get_text(), type.oid, style)) {
       state.literal_zone = environment.time_zone;
     }
   }
+<<<<<<< HEAD
   // These types ignore an abbreviation, but reject one that the session does not know.
   if (const Oid target = types::get_scalar_type(type.oid);
       (target == types::kTimestamp || target == types::kDate || target == types::kTime) &&
@@ -88,11 +147,19 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
       may_have_abbreviation(constant.value.get_text())) {
     state.literal_zone = environment.time_zone;
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  if (uses_style) {
+    state.literal_style = style;
+  }
+  types::Value value;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   try {
-    constant.value = types::cast_value(
+    value = types::cast_value(
         constant.value, source, type, context,
         {.time_zone = environment.time_zone.value_or(types::TimeZone()),
          .object_names = environment.object_names,
+<<<<<<< HEAD
          .enums = environment.enums != nullptr ? environment.enums : &environment.catalog});
     constant.type = type;
     if (is_literal && type.oid == types::kRegclass && !constant.value.is_null() &&
@@ -102,12 +169,25 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
         state.named_sequence_oids.push_back(oid);
       }
     }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+         .enums = environment.enums != nullptr ? environment.enums : &environment.catalog});
+    constant.type = type;
+=======
+         .enums = environment.enums != nullptr ? environment.enums : &environment.catalog,
+         .datetime_style = style});
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   } catch (const Error&) {
     // An invalid literal is always an error, a failing cast only if it is evaluated.
     if (is_literal) {
       throw;
     }
+    return;
   }
+  if (!environment.time_zone && style != types::DatetimeStyle()) {
+    check_stored_constant(constant, value, type, context);
+  }
+  constant.value = std::move(value);
+  constant.type = type;
 }
 
 // The operators of oidvector ignore the lower bound, which is 0 for a literal and 1 for ARRAY[...].

@@ -9,6 +9,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/printer.h"
 #include "sql/binder/view_binder.h"
+#include "sql/functions/extensions.h"
 #include "types/identifier.h"
 
 namespace walshift::sql {
@@ -156,10 +157,11 @@ Fragment Printer::type_literal(Fragment fragment, types::Type type) const {
     return fragment;
   }
   type.typmod = type.oid == types::kInterval ? type.typmod : types::kNoTypmod;
-  return make_constant_fragment(
-      types::cast_value(fragment.literal, types::kUnknown, type, types::CastContext::kImplicit,
-                        options_.format_options),
-      type);
+  types::FormatOptions stored_format = options_.format_options;
+  stored_format.datetime_style = {};
+  return make_constant_fragment(types::cast_value(fragment.literal, types::kUnknown, type,
+                                                  types::CastContext::kImplicit, stored_format),
+                                type);
 }
 
 Fragment Printer::make_cast(Fragment operand, types::Type type) const {
@@ -610,6 +612,11 @@ Fragment Printer::print_function_call(const Node& node) {
       "{}({}{}{}{})", types::quote_identifier(name), node["agg_distinct"] ? "DISTINCT " : "",
       node["agg_star"] ? "*" : join_texts(texts), node["agg_order"] ? " ORDER BY " : "",
       print_sort_keys(node["agg_order"], print_key));
+  if (const catalog::Schema* schema = find_function_schema(options_.environment.catalog, name);
+      schema != nullptr &&
+      std::ranges::count(options_.environment.search_path, schema->name) == 0) {
+    text.insert(0, types::quote_identifier(schema->name) + '.');
+  }
   if (node["agg_filter"]) {
     text += " FILTER (WHERE " + print_typed(node["agg_filter"], types::kBool).text + ')';
   }

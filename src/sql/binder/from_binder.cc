@@ -5,6 +5,7 @@
 #include "sql/binder/index_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/view_binder.h"
+#include "sql/functions/sequence_functions.h"
 #include "sql/virtual_table.h"
 
 namespace walshift::sql {
@@ -79,6 +80,13 @@ std::optional<FromItem> bind_common_table_reference(const Node& node, Scope& sco
                 "Before the end of its definition, it may appear only once, in the FROM clause of "
                 "the right operand of its UNION.");
       }
+      if (entry.table->modification) {
+        if (entry.columns.empty()) {
+          throw Error(sql_state::kFeatureNotSupported,
+                      "WITH query \"{}\" does not have a RETURNING clause", name);
+        }
+        entry.table->is_referenced = true;
+      }
       ScopeRelation relation{.name = name, .columns = entry.columns};
       const VariableRange variables = scope.allocate_columns(relation.columns);
       add_aliased_relation(std::move(relation), node["alias"], scope);
@@ -95,6 +103,20 @@ FromItem bind_named_relation(const Node& node, Scope& scope) {
   return item ? std::move(*item) : bind_catalog_relation(node, scope);
 }
 
+FromItem bind_sequence(const catalog::Sequence& sequence, ScopeRelation& relation, Scope& scope) {
+  if (scope.state.view_sources != nullptr) {
+    throw_unsupported(fmt::format("a view of sequence \"{}\"", sequence.name));
+  }
+  const Function& function = get_sequence_row_function();
+  Expression call = make_call(
+      {&function, {types::kOid}, {0}, types::kRecord, function.output_columns},
+      make_list(make_constant(types::kOid, types::Value::from_integer(sequence.oid))), scope);
+  relation.columns = describe_function_columns(call, sequence.name);
+  FromItem item{.kind = FromKind::kFunction, .variables = scope.allocate_columns(relation.columns)};
+  item.functions.push_back({std::move(call), item.variables});
+  return item;
+}
+
 // Looks up relation.schema_name and relation.name, or in a view, the source that it recorded for
 // `node`. On success, fills relation.columns.
 std::optional<FromItem> find_catalog_relation(const Node& node, ScopeRelation& relation,
@@ -109,9 +131,12 @@ std::optional<FromItem> find_catalog_relation(const Node& node, ScopeRelation& r
                                   static_cast<int16_t>(relation.columns.size() + 1)});
     }
     record_view_source(node, table->oid, relation, scope.state);
-    return FromItem{.kind = FromKind::kVirtualTable,
-                    .variables = scope.allocate_columns(relation.columns),
-                    .virtual_table = table};
+    relation.columns.push_back({make_constant(types::kOid), "tableoid"});
+    const VariableRange variables = scope.allocate_columns(relation.columns);
+    relation.system_columns.push_back(std::move(relation.columns.back()));
+    relation.columns.pop_back();
+    return FromItem{
+        .kind = FromKind::kVirtualTable, .variables = variables, .virtual_table = table};
   }
   const catalog::ViewSource* source = find_view_source(node, scope.state);
   const catalog::Relation match =
@@ -122,7 +147,7 @@ std::optional<FromItem> find_catalog_relation(const Node& node, ScopeRelation& r
     return std::nullopt;
   }
   if (match.sequence != nullptr) {
-    throw_unsupported(fmt::format("access to sequence \"{}\" as a table", relation.name));
+    return bind_sequence(*match.sequence, relation, scope);
   }
   if (!match.is_table()) {
     throw Error(sql_state::kWrongObjectType, "\"{}\" is an index", relation.name);

@@ -6,14 +6,39 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/record.h"
+<<<<<<< HEAD
 #include "sql/binder/traversal.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "sql/functions/extensions.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "types/compare.h"
 
 namespace walshift::sql {
 namespace {
 
 const std::string& get_function_name(const Node& node) {
-  return get_builtin_name(node["funcname"], sql_state::kUndefinedFunction);
+  return node["funcname"].at(node["funcname"].size() - 1).get_string();
+}
+
+// The functions of an extension are visible with any search path, so that stored expressions need
+// no schema.
+void check_function_schema(const Node& node, const catalog::Catalog& catalog) {
+  const Node& names = node["funcname"];
+  const std::string& name = get_function_name(node);
+  const AvailableExtension* extension = find_called_extension(names.get_strings());
+  const catalog::Schema* schema =
+      extension != nullptr ? find_installed_extension(catalog, extension->name).schema : nullptr;
+  if (extension != nullptr && schema == nullptr) {
+    throw Error(sql_state::kUndefinedFunction, "function {} does not exist", name)
+        .with_hint(fmt::format("Run CREATE EXTENSION \"{}\".", extension->name));
+  }
+  if (extension != nullptr && std::ranges::count(extension->unsupported_function_names, name) > 0) {
+    throw_unsupported("function " + name);
+  }
+  if (schema == nullptr || names.size() != 2 || names.at(0).get_string() != schema->name) {
+    get_builtin_name(names, sql_state::kUndefinedFunction);
+  }
 }
 
 std::vector<Expression> bind_arguments(const Node& node, Scope& scope) {
@@ -224,6 +249,7 @@ Expression bind_aggregate_function(const Node& node, Scope& scope) {
 }
 
 bool is_plain_call(const Node& node, const Scope& scope) {
+  check_function_schema(node, scope.state.environment.catalog);
   if (node["agg_within_group"]) {
     throw_unsupported("WITHIN GROUP");
   }

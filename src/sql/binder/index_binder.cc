@@ -19,6 +19,7 @@ bool contains_kind(const Expression& expression, ExpressionKind kind) {
 }
 
 Expression bind_stored_expression(const std::string& text, types::Type type, Scope& scope) {
+  const ScopedValue is_stored(scope.state.is_stored_expression, true);
   Expression expression = *bind_clause(*parse_expression(text), kIndexClause, scope, type);
   if (contains_kind(expression, ExpressionKind::kConstant)) {
     visit_nodes(expression, [&](const Expression& node) {

@@ -6,6 +6,7 @@
 #include "sql/binder/query_binder.h"
 #include "sql/functions/sequence_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/statement_name.h"
 #include "types/input_memory.h"
 
 namespace walshift::sql {
@@ -22,8 +23,13 @@ const Column& get_inserted_column(const Table& table, const Node& target) {
 }
 
 Expression bind_stored_default(const Column& column, Scope& scope) {
+<<<<<<< HEAD
   const ScopedValue names(scope.state.named_sequence_oids,
                           {});  // The statement has not named them.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  const ScopedValue is_stored(scope.state.is_stored_expression, true);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   return column.default_expression.empty()
              ? make_constant(column.type)
              : bind_column_default(*parse_expression(column.default_expression), column,
@@ -39,11 +45,13 @@ Expression bind_column_value(const Node& node, const Column& column, Scope& scop
 }
 
 void check_not_generated_always(const Column& column) {
-  if (column.identity == catalog::Identity::kAlways) {
+  if (column.identity == catalog::Identity::kAlways || column.is_generated()) {
     throw Error(sql_state::kGeneratedAlways, "cannot store a non-DEFAULT value in column \"{}\"",
                 column.name)
-        .with_detail(fmt::format("Column \"{}\" is an identity column defined as GENERATED ALWAYS.",
-                                 column.name));
+        .with_detail(fmt::format("Column \"{}\" is {}.", column.name,
+                                 column.is_generated()
+                                     ? "a generated column"
+                                     : "an identity column defined as GENERATED ALWAYS"));
   }
 }
 
@@ -73,19 +81,42 @@ std::optional<FromItem> bind_joined_relations(const Node& list, Scope& scope) {
   return from;
 }
 
-// Allocates the new row, binds the checks on it, and makes the target's name refer to it.
-void bind_new_row(ModifyTarget& target, Scope& scope) {
+// Allocates the new row, binds the generated columns and checks on it, and makes the target's name
+// refer to it. `assignments` is null for an INSERT.
+void bind_new_row(ModifyTarget& target, const std::vector<Assignment>* assignments, Scope& scope) {
   const Table& table = *target.table;
   scope.relations[0].columns = allocate_table_row(table, target.new_row, scope);
+<<<<<<< HEAD
   const ScopedValue names(scope.state.named_sequence_oids, {});
   const ScopedValue independence(scope.state.is_session_independent, true);
   Scope check_scope(scope.state);
   check_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  Scope check_scope(scope.state);
+  check_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
+=======
+  Scope row_scope(scope.state);
+  row_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
+  const ScopedValue is_stored(scope.state.is_stored_expression, true);
+  const auto is_assigned = [&](size_t number) {
+    return assignments == nullptr ||
+           std::ranges::count(*assignments, number - 1, &Assignment::column_index) > 0;
+  };
+  for (const Column& column : table.columns) {
+    if (column.is_generated() && (is_assigned(column.number) ||
+                                  std::ranges::any_of(column.generation_columns, is_assigned))) {
+      target.generated_values.push_back(
+          {static_cast<size_t>(column.number - 1),
+           *bind_clause(*parse_expression(column.generation_expression),
+                        {"column generation expressions"}, row_scope, column.type)});
+    }
+  }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const catalog::CheckConstraint& check : table.checks) {
     const ScopedValue rules(scope.state.uses_unicode_rules,
                             scope.state.uses_unicode_rules || check.replaced_oid != kInvalidOid);
     target.checks.push_back(
-        {check.name, *bind_clause(*parse_expression(check.expression), {"CHECK"}, check_scope)});
+        {check.name, *bind_clause(*parse_expression(check.expression), {"CHECK"}, row_scope)});
   }
 }
 
@@ -148,6 +179,7 @@ std::vector<Assignment> bind_assignments(const Node& list, const Table& table, S
     }
     const Node& value = get_assigned_value(target);
     if (target["indirection"]) {
+      check_not_generated_always(column);
       has_element_assignment[column_index] = true;
       assignments.push_back({column_index, bind_element_assignment(target, column, scope)});
     } else if (value.has_type("SetToDefault")) {
@@ -197,7 +229,7 @@ class InsertRowBuilder {
         defaults_(table.columns.size()) {}
 
   void set_value(const Column& column, Expression value) {
-    if (overriding_ == "OVERRIDING_NOT_SET") {
+    if (overriding_ == "OVERRIDING_NOT_SET" || column.is_generated()) {
       check_not_generated_always(column);
     }
     if (overriding_ != "OVERRIDING_USER_VALUE" || column.identity == catalog::Identity::kNone) {
@@ -300,15 +332,13 @@ OnConflict bind_on_conflict(const Node& node, const Table& table, Scope& scope) 
   return result;
 }
 
-}  // namespace
-
 Insert bind_insert(const Node& node, Scope& scope) {
   Insert insert{bind_target(node, scope)};
   bind_insert_rows(node, insert, scope);
   if (node["onConflictClause"]) {
     insert.on_conflict = bind_on_conflict(node["onConflictClause"], *insert.target.table, scope);
   }
-  bind_new_row(insert.target, scope);
+  bind_new_row(insert.target, nullptr, scope);
   bind_returning(node, insert.target, scope);
   return insert;
 }
@@ -317,7 +347,7 @@ Update bind_update(const Node& node, Scope& scope) {
   Update update{bind_target(node, scope), bind_joined_relations(node["fromClause"], scope),
                 bind_clause(node["whereClause"], {"WHERE"}, scope)};
   update.assignments = bind_assignments(node["targetList"], *update.target.table, scope);
-  bind_new_row(update.target, scope);
+  bind_new_row(update.target, &update.assignments, scope);
   bind_returning(node, update.target, scope);
   return update;
 }
@@ -327,6 +357,21 @@ Delete bind_delete(const Node& node, Scope& scope) {
                   bind_clause(node["whereClause"], {"WHERE"}, scope)};
   bind_returning(node, deletion.target, scope);
   return deletion;
+}
+
+}  // namespace
+
+StatementBody bind_modification(const Node& node, Scope& scope) {
+  if (node.has_type("InsertStmt")) {
+    return bind_insert(node, scope);
+  }
+  if (node.has_type("UpdateStmt")) {
+    return bind_update(node, scope);
+  }
+  if (node.has_type("DeleteStmt")) {
+    return bind_delete(node, scope);
+  }
+  throw_unsupported(get_statement_name(node));
 }
 
 Expression bind_column_default(const Node& node, const Column& column, BindState& state) {

@@ -5,9 +5,8 @@
 // Binds the statements that write. Internal to the binder.
 namespace walshift::sql {
 
-Insert bind_insert(const Node& node, Scope& scope);
-Update bind_update(const Node& node, Scope& scope);
-Delete bind_delete(const Node& node, Scope& scope);
+// Throws 0A000 unless `node` is an InsertStmt, UpdateStmt or DeleteStmt.
+StatementBody bind_modification(const Node& node, Scope& scope);
 
 // Binds `node` as the DEFAULT of `column`.
 Expression bind_column_default(const Node& node, const catalog::Column& column, BindState& state);

@@ -2,6 +2,7 @@
 #include <unordered_map>
 
 #include "sql/binder/collation.h"
+#include "sql/binder/ctid_ranges.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/record.h"
@@ -269,7 +270,7 @@ Expression bind_operator_expression(const Node& node, Scope& scope) {
   if (kind == "AEXPR_SIMILAR") {
     throw_unsupported("SIMILAR TO");
   }
-  return kBinders.at(kind)(node, scope);
+  return (is_ctid_range(node, scope) ? bind_ctid_range : kBinders.at(kind))(node, scope);
 }
 
 Expression bind_subquery_expression(const Node& node, Scope& scope) {

@@ -473,7 +473,7 @@ std::string Printer::print_window(const Node& definition) {
   const int64_t frame = definition["frameOptions"].get_integer();
   const auto print_bound = [&](int64_t bits, const Node& offset) {
     const auto* bound = std::ranges::find_if(
-        kFrameBounds, [&](const auto& each) { return (bits & each.first) != 0; });
+        kFrameBounds, [&](const auto& candidate) { return (bits & candidate.first) != 0; });
     return (offset ? print_typed(offset, types::kInt8).text : "") + std::string(bound->second);
   };
   if ((frame & kExplicitFrame) != 0) {

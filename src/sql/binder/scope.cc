@@ -37,6 +37,11 @@ const OutputColumn* find_column_by_name(std::span<const OutputColumn> columns,
   return match;
 }
 
+const OutputColumn* ScopeRelation::find_column(std::string_view column_name) const {
+  const OutputColumn* column = find_column_by_name(columns, column_name);
+  return column != nullptr ? column : find_column_by_name(system_columns, column_name);
+}
+
 Scope Scope::make_child() {
   check_stack_depth();
   Scope child(state);
@@ -116,8 +121,7 @@ const OutputColumn* Scope::find_column(std::string_view name) const {
   const OutputColumn* match = nullptr;
   for (const Scope* scope = this; scope != nullptr && match == nullptr; scope = scope->parent) {
     for (const ScopeRelation& relation : get_visible_relations(*scope)) {
-      const OutputColumn* column =
-          relation.exposes_columns ? find_column_by_name(relation.columns, name) : nullptr;
+      const OutputColumn* column = relation.exposes_columns ? relation.find_column(name) : nullptr;
       if (column == nullptr) {
         continue;
       }

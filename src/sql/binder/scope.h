@@ -21,6 +21,8 @@ struct BindState {
   std::vector<size_t> variable_levels;
   std::vector<catalog::TablePtr> tables;
   std::vector<Oid> enclosing_view_oids;
+  const Node* top_with_clause = nullptr;  // The only one that may contain writes.
+  std::vector<const CommonTable*> writing_tables;
   std::vector<const catalog::Table*> expanding_views;        // The innermost is last.
   std::vector<catalog::ViewSource>* view_sources = nullptr;  // Set while a view is defined.
   // The columns that an index expression or predicate combines with a constant.
@@ -29,6 +31,9 @@ struct BindState {
   bool uses_unicode_rules = environment.uses_unicode_rules;
   bool is_session_independent = false;  // See Function::session_independent_variant.
   std::optional<types::TimeZone> literal_zone;
+  std::optional<types::DatetimeStyle> literal_style;
+  bool is_stored_expression =
+      false;  // Set while a default, check or index of the catalog is bound.
   ImplicitCasts* implicit_casts = nullptr;  // Filled if it is set.
   size_t join_count = 0;                    // Includes WITH queries.
   StackGuard stack_guard;
@@ -65,6 +70,10 @@ struct ScopeRelation {
   bool is_scalar = false;         // A function whose only column is that value.
   bool is_null_extended = false;  // By an outer join.
   std::optional<size_t> not_null_column_index;
+  std::vector<OutputColumn> system_columns;  // `*` and a whole-row reference omit them.
+
+  // Like find_column_by_name, over both kinds of column.
+  const OutputColumn* find_column(std::string_view column_name) const;
 };
 
 struct ScopeCommonTable {

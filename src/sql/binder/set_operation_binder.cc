@@ -1,6 +1,8 @@
 #include <algorithm>
 
+#include "sql/binder/modify_binder.h"
 #include "sql/binder/query_binder.h"
+#include "sql/binder/statement_body.h"
 #include "sql/binder/traversal.h"
 #include "types/compare.h"
 
@@ -174,6 +176,24 @@ void bind_recursive_union(const Node& definition, ScopeCommonTable& entry, Scope
   entry.table->is_distinct = !combined->from->keeps_duplicates;
 }
 
+// Not inlined, because bind_common_table recurses and its stack frame must stay small.
+[[gnu::noinline]] void bind_writing_table(ScopeCommonTable& entry, Scope& parent) {
+  Scope scope = parent.make_child();
+  CommonTable& table = *entry.table;
+  table.modification =
+      std::make_shared<Modification>(bind_modification((*entry.definition)["ctequery"], scope));
+  const auto query = std::make_shared<Query>();
+  query->outputs = find_target(table.modification->body)->returning;
+  query->visible_count = query->outputs.size();
+  describe_common_table(*entry.definition, *query, entry);
+  for (OutputColumn& output : query->outputs) {
+    output.expression = make_constant(output.expression.type);
+  }
+  table.query = query;
+  table.is_materialized = true;
+  scope.state.writing_tables.push_back(&table);
+}
+
 }  // namespace
 
 void bind_common_table(ScopeCommonTable& entry, Scope& scope) {
@@ -184,13 +204,12 @@ void bind_common_table(ScopeCommonTable& entry, Scope& scope) {
   }
   const Node& definition = *entry.definition;
   const Node& node = definition["ctequery"];
-  if (!node.has_type("SelectStmt")) {
-    throw_unsupported("a data-modifying statement in WITH");
-  }
   if (definition["search_clause"] || definition["cycle_clause"]) {
     throw_unsupported("SEARCH or CYCLE");
   }
-  if (allows_recursion && node["op"].get_string() == "SETOP_UNION") {
+  if (!node.has_type("SelectStmt")) {
+    bind_writing_table(entry, scope);
+  } else if (allows_recursion && node["op"].get_string() == "SETOP_UNION") {
     bind_recursive_union(definition, entry, scope);
   } else {
     entry.table->query = bind_query(node, scope);
@@ -209,6 +228,10 @@ std::vector<std::shared_ptr<const CommonTable>> bind_with_clause(const Node& nod
   const bool allows_recursion = node["recursive"].get_boolean();
   std::vector<std::shared_ptr<const CommonTable>> tables;
   for (const Node& definition : node["ctes"]) {
+    if (!definition["ctequery"].has_type("SelectStmt") && &node != scope.state.top_with_clause) {
+      throw Error(sql_state::kFeatureNotSupported,
+                  "WITH clause containing a data-modifying statement must be at the top level");
+    }
     scope.count_join();
     const auto table = std::make_shared<CommonTable>();
     table->name = definition["ctename"].get_string();

@@ -10,11 +10,13 @@
 #include "catalog/catalog.h"
 #include "sql/binder/expression.h"
 #include "transaction/lock_mode.h"
+#include "types/datetime_style.h"
 #include "types/time_zone.h"
 
 // The binder's output. Immutable once returned, and therefore shareable between threads.
 namespace walshift::sql {
 
+struct Modification;
 struct VirtualTable;
 
 // Consecutive variables of the frame.
@@ -32,8 +34,16 @@ struct CommonTable {
   std::shared_ptr<const Query> recursive_query;
   bool is_distinct = false;      // UNION instead of UNION ALL between the two terms.
   bool is_materialized = false;  // AS MATERIALIZED
+<<<<<<< HEAD
   bool is_copyable = false;      // AS NOT MATERIALIZED
   bool runs_with_owner = false;  // Each run of its query discards its rows, even if uncorrelated.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  // Set for an INSERT, UPDATE or DELETE, which has ended before anything reads its rows. `query`
+  // then only describes the columns.
+  std::shared_ptr<const Modification> modification;
+  bool is_referenced = false;  // Set only with `modification`.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 // A call that produces rows. A set-returning kCall fills `variables` with its result columns; any
@@ -136,6 +146,7 @@ enum class WindowFunction : uint8_t {
   kLastValue,
   kPercentRank,
   kCumulativeDistribution,
+  kTile,  // argument: int4 number of buckets
 };
 enum class FrameBoundKind : uint8_t { kUnbounded, kCurrentRow, kPreceding, kFollowing };
 
@@ -218,6 +229,7 @@ struct ModifyTarget {
   VariableRange new_row;  // Read by `checks` and the RETURNING of INSERT and UPDATE.
   BoundIndexes indexes;   // On old_row.
   std::vector<BoundCheck> checks;
+  std::vector<Assignment> generated_values;  // On new_row. Omits those that cannot change.
   std::vector<OutputColumn> returning;
   std::vector<std::shared_ptr<const CommonTable>> common_tables;
 };
@@ -254,8 +266,17 @@ struct Delete {
   std::optional<Expression> where;
 };
 
+using StatementBody = std::variant<Query, Insert, Update, Delete>;
+
+// A write in WITH.
+struct Modification {
+  StatementBody body;
+};
+
 struct BoundStatement {
-  std::variant<Query, Insert, Update, Delete> body;
+  StatementBody body;
+  // The WITH queries that have a modification, each after those that it reads.
+  std::vector<const CommonTable*> writing_tables;
   std::vector<types::Type> parameter_types;
   // One element per variable of the frame.
   std::vector<types::Type> variable_types;
@@ -270,6 +291,8 @@ struct BoundStatement {
   bool needs_literals = false;
   // The zone in which timestamptz literals without an offset were read, if there are any.
   std::optional<types::TimeZone> literal_zone;
+  // Set if a constant would have another value in another style.
+  std::optional<types::DatetimeStyle> literal_style;
 };
 
 }  // namespace walshift::sql

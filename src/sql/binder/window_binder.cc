@@ -27,7 +27,7 @@ const std::map<std::string_view, std::optional<WindowFunction>> kWindowFunctions
     {"last_value", WindowFunction::kLastValue},
     {"lead", WindowFunction::kLead},
     {"nth_value", std::nullopt},
-    {"ntile", std::nullopt},
+    {"ntile", WindowFunction::kTile},
     {"percent_rank", WindowFunction::kPercentRank},
     {"rank", WindowFunction::kRank},
     {"row_number", WindowFunction::kRowNumber},
@@ -120,10 +120,14 @@ WindowCall resolve_window_function(std::string_view name, std::vector<Expression
   const bool has_offset = function == WindowFunction::kLag || function == WindowFunction::kLead;
   const bool has_value = has_offset || function == WindowFunction::kFirstValue ||
                          function == WindowFunction::kLastValue;
-  const size_t minimum_count = has_value ? 1 : 0;
+  const size_t minimum_count = has_value || function == WindowFunction::kTile ? 1 : 0;
   if (arguments.size() < minimum_count || arguments.size() > (has_offset ? 3 : minimum_count)) {
     throw Error(sql_state::kUndefinedFunction, "function {} does not take {} arguments", name,
                 arguments.size());
+  }
+  if (function == WindowFunction::kTile) {
+    coerce_argument(arguments[0], types::kInt4, name, scope);
+    return {*function, {ExpressionKind::kCall, types::kInt4, std::move(arguments)}};
   }
   if (has_offset) {
     if (arguments.size() == 1) {

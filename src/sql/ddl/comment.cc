@@ -1,4 +1,5 @@
 #include "sql/ddl/enum.h"
+#include "sql/ddl/extension.h"
 #include "sql/ddl/statements.h"
 #include "sql/parser/statement_name.h"
 
@@ -66,6 +67,10 @@ Target open_target(const std::string& kind, const Node& name, Context& context) 
   if (kind == "TYPE") {
     return {open_enum(name["names"], kCommentLockMode, context)->oid};
   }
+  if (kind == "EXTENSION") {
+    const auto [schema, extension] = open_extension(name.get_string(), context);
+    return {schema->oid, extension->oid};
+  }
   if (kind != "SCHEMA") {
     throw_unsupported("COMMENT ON " + kind);
   }
@@ -80,18 +85,22 @@ Target open_target(const std::string& kind, const Node& name, Context& context) 
 std::string execute_comment(const Node& statement, Context& context) {
   const Target target = open_target(describe_enumerator(statement["objtype"].get_string()),
                                     statement["object"], context);
-  const catalog::ObjectComments* old_comments =
-      context.get_catalog().find_comments(target.container_oid);
+  store_comment(target.container_oid,
+                {target.object_oid, target.column, statement["comment"].get_string()}, context);
+  return "COMMENT";
+}
+
+void store_comment(Oid container_oid, catalog::Comment comment, Context& context) {
+  const catalog::ObjectComments* old_comments = context.get_catalog().find_comments(container_oid);
   catalog::ObjectComments comments =
-      old_comments != nullptr ? *old_comments : catalog::ObjectComments{target.container_oid};
+      old_comments != nullptr ? *old_comments : catalog::ObjectComments{container_oid};
   std::erase_if(comments.entries, [&](const catalog::Comment& entry) {
-    return entry.object_oid == target.object_oid && entry.column == target.column;
+    return entry.object_oid == comment.object_oid && entry.column == comment.column;
   });
-  if (const std::string& text = statement["comment"].get_string(); !text.empty()) {
-    comments.entries.push_back({target.object_oid, target.column, text});
+  if (!comment.text.empty()) {
+    comments.entries.push_back(std::move(comment));
   }
   context.put_object(std::move(comments));
-  return "COMMENT";
 }
 
 }  // namespace walshift::sql::ddl

@@ -13,7 +13,7 @@ catalog::TablePtr begin_step(Oid table_oid, Oid index_oid, LockMode mode,
   runtime::pause_at_injection_point("index_build_before_step");
   runtime::check_interrupts();
   transaction.begin_statement();
-  transaction.lock_table(table_oid, mode);
+  transaction.get_object_locker().lock_table(table_oid, mode);
   catalog::TablePtr table = transaction.get_catalog()->share_table(table_oid);
   return table != nullptr && table->find_index(index_oid) != nullptr ? table : nullptr;
 }
@@ -34,10 +34,17 @@ void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& tran
   for (std::optional<std::string> key = ""; key;) {
     const catalog::TablePtr table =
         begin_step(table_oid, index_oid, LockMode::kRowExclusive, transaction);
+<<<<<<< HEAD
     if (table == nullptr) {
       return;
     }
     key = transaction.backfill_index(*table, *table->find_index(index_oid), *key, skips_conflicts);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    key = transaction.backfill_index(*table, *table->find_index(index_oid), *key);
+=======
+    key =
+        transaction.get_schema_writer().backfill_index(*table, *table->find_index(index_oid), *key);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 }
 

@@ -2,7 +2,9 @@
 
 #include "common/checksum.h"
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/column_options.h"
 #include "sql/ddl/enum.h"
+#include "sql/ddl/extension.h"
 #include "sql/ddl/unicode_migration.h"
 #include "transaction/database.h"
 #include "types/identifier.h"
@@ -56,18 +58,21 @@ BindEnvironment Context::make_bind_environment() {
           &session_.get_virtual_tables(),
           session_.get_search_path(),
           nullptr,
-          session_.get_format_options().enums};
+          session_.get_format_options().enums,
+          std::nullopt,
+          session_.get_format_options().datetime_style};
 }
 
 void Context::lock_character_rules() {
   const auto is_new_catalog = [&] { return get_catalog().get_version() == 0; };
   if (is_new_catalog() &&
       get_transaction().get_database().get_cluster_version() >= kFormatVersion2) {
-    get_transaction().lock_object(kCharacterRulesLockId, LockMode::kShare);
+    get_transaction().get_object_locker().lock_object(kCharacterRulesLockId, LockMode::kShare);
     enables_unicode_rules_ = is_new_catalog();
   }
   if (!enables_unicode_rules_ && (is_new_catalog() || !get_catalog().has_unicode_rules())) {
-    get_transaction().lock_object(kCharacterRulesLockId, LockMode::kRowExclusive);
+    get_transaction().get_object_locker().lock_object(kCharacterRulesLockId,
+                                                      LockMode::kRowExclusive);
   }
 }
 
@@ -76,16 +81,22 @@ void Context::apply_change(const catalog::Change& change) {
     enable_unicode_rules(get_transaction());
   }
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
+<<<<<<< HEAD
     check_collations_storable(**table, get_transaction().get_database().get_cluster_version());
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+    check_reservable_columns(**table);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     lock_used_types(**table, *this);
+    lock_used_extensions(**table, *this);
   }
   const auto is_secured_object = [&] {
     return !describe_object(*get_transaction().get_catalog(), change.oid).kind.empty();
   };
   const bool has_existed = is_secured_object();
-  get_transaction().change_catalog({&change, 1});
+  get_transaction().get_schema_writer().change_catalog({&change, 1});
   if (!has_existed && is_secured_object()) {
-    assign_owner(change.oid, session_.get_role_oid(), *this);
+    initialize_access(change.oid, session_.get_role_oid(), *this);
   }
 }
 
@@ -95,6 +106,13 @@ void Context::throw_unless_tolerated(bool is_tolerated, const Error& error) {
   }
   session_.send_notice(NoticeSeverity::kNotice,
                        Error(error.get_state(), "{}, skipping", error.get_message()));
+}
+
+void Context::require_cluster_version_2(std::string_view feature) const {
+  if (get_transaction().get_database().get_cluster_version() < kFormatVersion2) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "{} needs cluster version 2", feature)
+        .with_hint("Upgrade all nodes first.");
+  }
 }
 
 void Context::require_cascade(bool is_cascade, std::string_view object,
@@ -135,9 +153,9 @@ void Context::check_database_name(const QualifiedName& name) const {
 
 void Context::lock_relation(Oid oid, LockMode mode, transaction::WaitPolicy policy) {
   if (is_write_) {
-    get_transaction().lock_object(oid, mode, policy);
+    get_transaction().get_object_locker().lock_object(oid, mode, policy);
   } else {
-    get_transaction().lock_table(oid, mode, policy);
+    get_transaction().get_object_locker().lock_table(oid, mode, policy);
   }
 }
 
@@ -212,11 +230,12 @@ Oid Context::open_creation_schema(const QualifiedName& name) {
 }
 
 void Context::lock_name(Oid schema_oid, std::string_view name, LockMode mode) {
-  get_transaction().lock_object(compute_checksum(name, schema_oid) | kNameLockFlag, mode);
+  get_transaction().get_object_locker().lock_object(
+      compute_checksum(name, schema_oid) | kNameLockFlag, mode);
 }
 
 const catalog::Role& Context::lock_role(Oid oid) {
-  get_transaction().lock_object(oid, LockMode::kAccessShare);
+  get_transaction().get_object_locker().lock_object(oid, LockMode::kAccessShare);
   if (const catalog::Role* role = find_role(get_catalog(), oid)) {
     return *role;
   }
@@ -224,7 +243,8 @@ const catalog::Role& Context::lock_role(Oid oid) {
 }
 
 void Context::lock_publications() {
-  get_transaction().lock_object(kPublicationsLockId, LockMode::kAccessExclusive);
+  get_transaction().get_object_locker().lock_object(kPublicationsLockId,
+                                                    LockMode::kAccessExclusive);
 }
 
 bool Context::reserve_relation_name(Oid schema_oid, std::string_view name, bool is_duplicate_ok) {

@@ -43,7 +43,7 @@ class Context {
   std::unique_ptr<Cursor> start_query(const Statement& query, bool needs_rows) const {
     return start_query_(query, needs_rows);
   }
-  Oid allocate_oid() { return get_transaction().allocate_oid(); }
+  Oid allocate_oid() { return get_transaction().get_schema_writer().allocate_oid(); }
 
   // The session's role owns a new schema, relation, type or publication.
   template <typename Object>
@@ -54,6 +54,9 @@ class Context {
 
   // Throws `error`, or for IF [NOT] EXISTS (`is_tolerated`) sends it as a notice.
   void throw_unless_tolerated(bool is_tolerated, const Error& error);
+
+  // Throws 55000, naming `feature`, until all nodes can read format version 2.
+  void require_cluster_version_2(std::string_view feature) const;
 
   // Throws 2BP01 unless `is_cascade`. The other arguments describe the two objects.
   void require_cascade(bool is_cascade, std::string_view object, std::string_view dependent);

@@ -1,14 +1,15 @@
 #include "sql/ddl/ddl.h"
 
 #include <algorithm>
-#include <set>
 
 #include "common/check.h"
 #include "sql/access/privileges.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/enum.h"
+#include "sql/ddl/extension.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/vacuum.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
 
@@ -38,7 +39,7 @@ std::string execute_create_schema(const Node& statement, Context& context) {
   if (context.get_catalog().find_schema(name) == nullptr) {
     const Oid oid = context.allocate_oid();
     context.put_object(catalog::Schema{oid, name});
-    ddl::assign_owner(oid, owner.oid, context);
+    ddl::initialize_access(oid, owner.oid, context);
   } else {
     context.throw_unless_tolerated(
         statement["if_not_exists"].get_boolean(),
@@ -69,38 +70,6 @@ std::string execute_lock_table(const Node& statement, Context& context) {
   return "LOCK TABLE";
 }
 
-// Only resolves the names: compaction reclaims space, and the planner uses no statistics.
-std::string execute_vacuum(const Node& statement, Context& context) {
-  static const std::set<std::string_view> kOptionNames = {"analyze",
-                                                          "buffer_usage_limit",
-                                                          "disable_page_skipping",
-                                                          "freeze",
-                                                          "full",
-                                                          "index_cleanup",
-                                                          "only_database_stats",
-                                                          "parallel",
-                                                          "process_main",
-                                                          "process_toast",
-                                                          "skip_database_stats",
-                                                          "skip_locked",
-                                                          "truncate",
-                                                          "verbose"};
-  for (const Node& option : statement["options"]) {
-    if (const std::string& name = option["defname"].get_string(); !kOptionNames.contains(name)) {
-      throw Error(sql_state::kSyntaxError, "unrecognized VACUUM or ANALYZE option \"{}\"", name);
-    }
-  }
-  for (const Node& relation : statement["rels"]) {
-    const catalog::Relation match = context.open_relation(
-        ddl::read_range_variable(relation["relation"]), ddl::RelationKind::kAny,
-        LockMode::kAccessShare, false, privilege::kNone);
-    if (match.is_table()) {
-      ddl::resolve_columns(*match.table, relation["va_cols"].get_strings());
-    }
-  }
-  return statement["is_vacuumcmd"] ? "VACUUM" : "ANALYZE";
-}
-
 struct Handler {
   std::string_view node_type;
   std::string (*execute)(const Node&, Context&);
@@ -108,15 +77,19 @@ struct Handler {
 };
 
 constexpr Handler kHandlers[] = {
+    {"AlterDefaultPrivilegesStmt", ddl::execute_alter_default_privileges,
+     "ALTER DEFAULT PRIVILEGES"},
     {"AlterEnumStmt", ddl::execute_alter_enum, "ALTER TYPE"},
     {"AlterOwnerStmt", ddl::execute_alter_owner, "ALTER ... OWNER TO"},
     {"AlterPublicationStmt", ddl::execute_alter_publication, "ALTER PUBLICATION"},
+    {"AlterRoleSetStmt", ddl::execute_alter_role_setting, "ALTER ROLE"},
     {"AlterRoleStmt", ddl::execute_alter_role, "ALTER ROLE"},
     {"AlterSeqStmt", ddl::execute_alter_sequence, "ALTER SEQUENCE"},
     {"AlterTableStmt", ddl::execute_alter_table, "ALTER TABLE"},
     {"CommentStmt", ddl::execute_comment, "COMMENT"},
     {"ConstraintsSetStmt", ddl::execute_set_constraints},
     {"CreateEnumStmt", ddl::execute_create_enum, "CREATE TYPE"},
+    {"CreateExtensionStmt", ddl::execute_create_extension, "CREATE EXTENSION"},
     {"CreatePublicationStmt", ddl::execute_create_publication, "CREATE PUBLICATION"},
     {"CreateRoleStmt", ddl::execute_create_role, "CREATE ROLE"},
     {"CreateSchemaStmt", execute_create_schema, "CREATE SCHEMA"},
@@ -131,7 +104,7 @@ constexpr Handler kHandlers[] = {
     {"LockStmt", execute_lock_table},
     {"RenameStmt", ddl::execute_rename, "ALTER ... RENAME"},
     {"TruncateStmt", ddl::execute_truncate, "TRUNCATE TABLE"},
-    {"VacuumStmt", execute_vacuum},
+    {"VacuumStmt", ddl::execute_vacuum},
     {"ViewStmt", ddl::execute_create_view, "CREATE VIEW"},
 };
 
@@ -151,7 +124,7 @@ std::string execute_ddl(const Statement& statement, SessionContext& session,
   transaction::Transaction& transaction = session.get_transaction();
   const bool is_write = !handler->write_command.empty();
   if (is_write) {
-    transaction.check_writable(handler->write_command);
+    transaction.get_context().check_writable(handler->write_command);
   }
   transaction.begin_statement(is_write);
   Context context(session, start_query, is_write, statement.text);

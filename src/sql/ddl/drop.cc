@@ -2,6 +2,7 @@
 
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/enum.h"
+#include "sql/ddl/extension.h"
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/view.h"
@@ -104,6 +105,10 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
       drop_enum(*type, is_cascade, context);
     }
   }
+  for (const catalog::Extension& extension : schema->extensions) {
+    context.require_cascade(is_cascade, "schema " + name, "extension " + extension.name);
+    drop_extension({schema, &extension}, is_cascade, context);
+  }
   edit_publications(context, [&](catalog::Publication& publication) {
     return std::erase(publication.schema_oids, schema->oid) > 0;
   });
@@ -157,6 +162,11 @@ std::string execute_drop(const Node& statement, Context& context) {
       }
     } else if (kind == "SCHEMA") {
       drop_schema(object.get_string(), is_missing_ok, is_cascade, context);
+    } else if (kind == "EXTENSION") {
+      if (const auto installed = open_extension(object.get_string(), context, is_missing_ok);
+          installed.extension != nullptr) {
+        drop_extension(installed, is_cascade, context);
+      }
     } else if (kind == "PUBLICATION") {
       drop_publication(object.get_string(), is_missing_ok, context);
     } else {

@@ -85,8 +85,11 @@ void drop_dependent_parts(Table table, const catalog::Enum& type, Context& conte
     }
   }
   TableEditor editor(context, table);
+  // Generated columns go first, because they are also dropped with the columns that they read.
+  std::ranges::partition(table.columns, &catalog::Column::is_generated);
   for (const catalog::Column& column : table.columns) {
-    if (!column.is_dropped && types::get_scalar_type(column.type.oid) == type.oid) {
+    if (!column.is_dropped && (types::get_scalar_type(column.type.oid) == type.oid ||
+                               uses_type(column.generation_expression))) {
       editor.drop_column(column.name, /*is_missing_ok=*/false, /*is_cascade=*/true);
     }
   }

@@ -64,6 +64,19 @@ void register_child(Table parent, Oid child_oid, Context& context) {
   context.put_object(std::move(parent));
 }
 
+void check_no_generated_column_is_set(const Table& child, const ForeignKey& key) {
+  using enum catalog::ReferentialAction;
+  const bool sets_columns = (key.update_action != kNoAction && key.update_action != kRestrict) ||
+                            key.delete_action == kSetNull || key.delete_action == kSetDefault;
+  for (const catalog::AttributeNumber number : key.columns) {
+    if (sets_columns && child.get_column(number).is_generated()) {
+      throw Error(sql_state::kSyntaxError,
+                  "invalid action for foreign key constraint containing generated column \"{}\"",
+                  child.get_column(number).name);
+    }
+  }
+}
+
 auto make_dependency_test(Oid parent_oid, Oid index_oid) {
   return [=](const ForeignKey& key) {
     return key.parent_oid == parent_oid &&
@@ -167,6 +180,7 @@ void add_foreign_key(Oid table_oid, const ForeignKeyDefinition& definition, Cont
                   child.get_column(number).name);
     }
   }
+  check_no_generated_column_is_set(child, key);
   if (key.name.empty()) {
     key.name = generate_name(child.name, absl::StrJoin(column_names, "_"), "fkey",
                              [&](const std::string& name) { return !child.has_constraint(name); });

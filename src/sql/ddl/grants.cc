@@ -4,6 +4,7 @@
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/statements.h"
+#include "sql/parser/options.h"
 #include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
@@ -112,12 +113,89 @@ void check_transfer(const catalog::Role& owner, Oid creator_oid, Oid container_o
   }
 }
 
+void check_grant_clauses(const Node& statement) {
+  reject_fields(statement, {{"grant_option", "GRANT OPTION"}, {"grantor", "GRANTED BY"}});
+}
+
+std::vector<Oid> open_grantees(const Node& statement, Context& context) {
+  std::vector<Oid> grantee_oids;
+  for (const Node& grantee : statement["grantees"]) {
+    const bool is_public = grantee["roletype"].get_string() == "ROLESPEC_PUBLIC";
+    grantee_oids.push_back(is_public ? kPublicRoleOid : open_role(grantee, context).oid);
+  }
+  return grantee_oids;
+}
+
+// Applies the GrantStmt `action` to the default grants of a role for objects like `prototype`.
+void change_default_grants(const Node& action, const SecuredObject& prototype, Oid role_oid,
+                           Context& context) {
+  const std::vector<Oid> grantee_oids = open_grantees(action, context);
+  catalog::Role role = context.lock_role(role_oid);
+  const Privileges built_in_privileges =
+      prototype.schema_oid == kInvalidOid ? prototype.grantable_privileges : privilege::kNone;
+  auto entry = std::ranges::find_if(role.default_grants, [&](const catalog::DefaultGrants& other) {
+    return other.schema_oid == prototype.schema_oid && other.object_kind == prototype.kind;
+  });
+  if (entry == role.default_grants.end()) {
+    entry = role.default_grants.insert(
+        entry, catalog::DefaultGrants{context.allocate_oid(), prototype.schema_oid,
+                                      std::string(prototype.kind)});
+    change_grant(entry->grants, role_oid, built_in_privileges, /*is_grant=*/true);
+  }
+  std::vector<Grant>& grants = entry->grants;
+  for (const Oid grantee_oid : grantee_oids) {
+    change_grant(grants, grantee_oid, read_privileges(action["privileges"], prototype),
+                 action["is_grant"].get_boolean());
+  }
+  std::ranges::sort(grants, {}, &Grant::grantee_oid);
+  const bool is_built_in = built_in_privileges == privilege::kNone
+                               ? grants.empty()
+                               : grants.size() == 1 && grants[0].grantee_oid == role_oid &&
+                                     grants[0].privileges == built_in_privileges;
+  if (is_built_in) {
+    role.default_grants.erase(entry);
+  }
+  context.put_object(std::move(role));
+}
+
 }  // namespace
 
 void check_new_owner(const catalog::Role& owner, Context& context) {
   if (!context.get_authorizer().can_set_role(owner.oid)) {
     throw Error(sql_state::kInsufficientPrivilege, "must be member of role \"{}\"", owner.name);
   }
+}
+
+void initialize_access(Oid object_oid, Oid owner_oid, Context& context) {
+  const catalog::Role& owner = owner_oid == kInitialRoleOid
+                                   ? *find_role(context.get_catalog(), owner_oid)
+                                   : context.lock_role(owner_oid);
+  const SecuredObject object = describe_object(context.get_catalog(), object_oid);
+  catalog::ObjectAccess access{object_oid, owner_oid};
+  change_grant(access.grants, owner_oid, object.grantable_privileges, /*is_grant=*/true);
+  bool needs_entry =
+      owner_oid != kInitialRoleOid || context.get_catalog().find_access(object_oid) != nullptr;
+  std::vector<Grant> schema_grants;
+  for (const catalog::DefaultGrants& entry : owner.default_grants) {
+    if (entry.object_kind == (object.kind == "view" ? "table" : object.kind) &&
+        (entry.schema_oid == kInvalidOid || entry.schema_oid == object.schema_oid)) {
+      (entry.schema_oid == kInvalidOid ? access.grants : schema_grants) = entry.grants;
+      needs_entry = true;
+    }
+  }
+  if (!needs_entry) {
+    return;
+  }
+  for (const Grant& grant : schema_grants) {
+    change_grant(access.grants, grant.grantee_oid, grant.privileges, /*is_grant=*/true);
+  }
+  std::ranges::sort(access.grants, {}, &Grant::grantee_oid);
+  for (const Grant& grant : access.grants) {
+    if (grant.grantee_oid != kPublicRoleOid) {
+      context.lock_role(grant.grantee_oid);
+    }
+  }
+  context.put_object(std::move(access));
 }
 
 void assign_owner(Oid object_oid, Oid owner_oid, Context& context) {
@@ -136,18 +214,14 @@ void assign_owner(Oid object_oid, Oid owner_oid, Context& context) {
 }
 
 std::string execute_grant(const Node& statement, Context& context) {
-  reject_fields(statement, {{"grant_option", "GRANT OPTION"}, {"grantor", "GRANTED BY"}});
+  check_grant_clauses(statement);
   const bool is_grant = statement["is_grant"].get_boolean();
   const std::vector<Oid> object_oids = resolve_grant_targets(statement, context);
-  std::vector<Oid> grantee_oids;
-  for (const Node& grantee : statement["grantees"]) {
-    const bool is_public = grantee["roletype"].get_string() == "ROLESPEC_PUBLIC";
-    grantee_oids.push_back(is_public ? kPublicRoleOid : open_role(grantee, context).oid);
-  }
+  const std::vector<Oid> grantee_oids = open_grantees(statement, context);
   for (const Oid oid : object_oids) {
     // The first check keeps other roles from taking the lock, and the second sees a new owner.
     context.get_authorizer().check_privilege(oid, privilege::kOwnership);
-    context.get_transaction().lock_object(oid, kGrantLockMode);
+    context.get_transaction().get_object_locker().lock_object(oid, kGrantLockMode);
     SecuredObject object = describe_object(context.get_catalog(), oid);
     if (object.kind.empty()) {
       continue;  // Dropped during the wait for the lock.
@@ -162,6 +236,52 @@ std::string execute_grant(const Node& statement, Context& context) {
   return is_grant ? "GRANT" : "REVOKE";
 }
 
+std::string execute_alter_default_privileges(const Node& statement, Context& context) {
+  static const std::map<std::string, SecuredObject> kPrototypes = {
+      {"TABLE", {.kind = "table", .grantable_privileges = privilege::kAllOnTable}},
+      {"SEQUENCE", {.kind = "sequence", .grantable_privileges = privilege::kAllOnSequence}},
+      {"SCHEMA", {.kind = "schema", .grantable_privileges = privilege::kAllOnSchema}}};
+  const Node& action = statement["action"];
+  check_grant_clauses(action);
+  const std::string keyword = describe_enumerator(action["objtype"].get_string());
+  if (!kPrototypes.contains(keyword)) {
+    throw_unsupported("a privilege ON " + keyword);
+  }
+  context.require_cluster_version_2("ALTER DEFAULT PRIVILEGES");
+  const auto options = read_options(statement["options"]);
+  std::vector<Oid> schema_oids{kInvalidOid};
+  if (options.contains("schemas")) {
+    if (keyword == "SCHEMA") {
+      throw Error(sql_state::kInvalidGrantOperation,
+                  "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS");
+    }
+    schema_oids.clear();
+    for (const Node& name : *options.at("schemas")) {
+      schema_oids.push_back(context.open_schema(name.get_string()).oid);
+    }
+  }
+  lock_roles(context);
+  std::vector<Oid> role_oids{context.get_session().get_role_oid()};
+  if (options.contains("roles")) {
+    role_oids.clear();
+    for (const Node& specification : *options.at("roles")) {
+      role_oids.push_back(open_role(specification, context).oid);
+    }
+  }
+  SecuredObject prototype = kPrototypes.at(keyword);
+  for (const Oid role_oid : role_oids) {
+    if (!context.get_authorizer().has_privileges_of(role_oid)) {
+      throw Error(sql_state::kInsufficientPrivilege,
+                  "permission denied to change default privileges");
+    }
+    for (const Oid schema_oid : schema_oids) {
+      prototype.schema_oid = schema_oid;
+      change_default_grants(action, prototype, role_oid, context);
+    }
+  }
+  return "ALTER DEFAULT PRIVILEGES";
+}
+
 std::string execute_alter_owner(const Node& statement, Context& context) {
   const std::string keyword = describe_enumerator(statement["objectType"].get_string());
   if (keyword != "SCHEMA" && keyword != "PUBLICATION" && keyword != "TYPE") {
@@ -171,7 +291,7 @@ std::string execute_alter_owner(const Node& statement, Context& context) {
   const catalog::Role& owner = open_role(statement["newowner"], context);
   if (keyword == "SCHEMA") {
     const Oid oid = context.open_schema(name).oid;
-    context.get_transaction().lock_object(oid, kGrantLockMode);
+    context.get_transaction().get_object_locker().lock_object(oid, kGrantLockMode);
     context.get_authorizer().check_privilege(oid, privilege::kOwnership);
     check_transfer(owner, context.get_session().get_role_oid(), kDatabaseOid, context);
     assign_owner(oid, owner.oid, context);

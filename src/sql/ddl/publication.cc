@@ -6,8 +6,11 @@
 #include "sql/binder/deparse.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/time_literals.h"
+#include "sql/functions/extensions.h"
+#include "sql/functions/function.h"
 #include "sql/parser/options.h"
 #include "types/identifier.h"
+#include "types/text.h"
 
 namespace walshift::sql::ddl {
 namespace {
@@ -29,12 +32,23 @@ catalog::PublishedActions parse_actions(std::string_view text) {
   return actions;
 }
 
-void apply_options(Publication& publication, const Node& options) {
+void apply_options(Publication& publication, const Node& options, const Context& context) {
   for (const auto& [name, argument] : read_options(options)) {
     if (name == "publish" && *argument) {
       publication.actions = parse_actions(read_string_option(*argument));
     } else if (name == "publish") {
       throw Error(sql_state::kSyntaxError, "publish requires a parameter");
+    } else if (name == "publish_generated_columns") {
+      const std::string value =
+          *argument ? types::convert_to_lower(read_string_option(*argument)) : "";
+      if (value != "none" && value != "stored") {
+        throw Error(sql_state::kSyntaxError, R"({} must be "none" or "stored", not "{}")", name,
+                    value);
+      }
+      publication.has_generated_columns = value == "stored";
+      if (publication.has_generated_columns) {
+        context.require_cluster_version_2(name);
+      }
     } else if (name == "publish_via_partition_root") {
       publication.is_via_partition_root = read_boolean_option(name, *argument);
     } else {
@@ -43,7 +57,10 @@ void apply_options(Publication& publication, const Node& options) {
   }
 }
 
-bool has_user_type(const Expression& node) { return types::is_user_type(node.type.oid); }
+bool is_user_defined(const Expression& node) {
+  return types::is_user_type(node.type.oid) ||
+         (node.function != nullptr && find_extension_of_function(node.function->name) != nullptr);
+}
 
 PublicationTable read_table_entry(const Node& specification, Context& context) {
   const catalog::Table& table =
@@ -63,9 +80,10 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
         bind_table_expression(filter, table, types::kBool, "publication WHERE expressions",
                               context.make_bind_environment());
     // A filter must give the same result on every node and in every replay.
-    if (!is_immutable(bound.expression) || contains_node(bound.expression, has_user_type)) {
+    if (!is_immutable(bound.expression) || contains_node(bound.expression, is_user_defined)) {
       throw Error(sql_state::kFeatureNotSupported, "invalid publication WHERE expression")
-          .with_detail("Mutable functions and casts, and user-defined types, are not allowed.");
+          .with_detail(
+              "Mutable functions and casts, extensions and user-defined types are not allowed.");
     }
     entry.row_filter =
         resolve_time_literals(deparse_expression(filter, context.make_bind_environment()),
@@ -193,7 +211,7 @@ std::string execute_create_publication(const Node& statement, Context& context) 
   Publication publication{context.allocate_oid(), statement["pubname"].get_string(),
                           statement["for_all_tables"].get_boolean()};
   reserve_publication_name(publication.name, context);
-  apply_options(publication, statement["options"]);
+  apply_options(publication, statement["options"], context);
   add_members(publication, members, context.get_catalog());
   check_publication_scope(publication, context.get_authorizer());
   context.put_object(std::move(publication));
@@ -206,7 +224,7 @@ std::string execute_alter_publication(const Node& statement, Context& context) {
   Publication publication = *open_publication(statement["pubname"].get_string(), context);
   const std::string& action = statement["action"].get_string();
   if (statement["options"]) {
-    apply_options(publication, statement["options"]);
+    apply_options(publication, statement["options"], context);
   } else if (publication.has_all_tables) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "publication \"{}\" is defined as FOR ALL TABLES", publication.name);

@@ -11,11 +11,6 @@ namespace {
 
 using catalog::Role;
 
-// One lock serializes all changes to roles and memberships.
-void lock_roles(Context& context) {
-  context.lock_name(kDatabaseOid, "roles", LockMode::kAccessExclusive);
-}
-
 std::string read_role_name(const Node& specification, const SessionContext& session) {
   const std::string& type = specification["roletype"].get_string();
   if (type == "ROLESPEC_CSTRING") {
@@ -81,6 +76,38 @@ void change_membership(Role member, const Role& parent, bool is_grant, Context& 
   context.put_object(std::move(member));
 }
 
+// Each session of the role copies its settings.
+void check_settings_size(const Role& role) {
+  constexpr size_t kMaxSize = size_t{64} << 10;
+  size_t size = 0;
+  for (const catalog::RoleSetting& setting : role.settings) {
+    size += sizeof(setting) + setting.name.size() + setting.value.size();
+  }
+  if (size > kMaxSize) {
+    throw Error(sql_state::kProgramLimitExceeded, "the settings of role \"{}\" exceed {} bytes",
+                role.name, kMaxSize);
+  }
+}
+
+Error make_dependency_error(const Role& role, std::string dependent) {
+  return Error(sql_state::kDependentObjectsStillExist,
+               "role \"{}\" cannot be dropped because some objects depend on it", role.name)
+      .with_detail(std::move(dependent));
+}
+
+void check_no_default_grants(const Role& role, const catalog::Catalog& catalog) {
+  for (const Role* owner : list_roles(catalog)) {
+    for (const catalog::DefaultGrants* entry : list_default_grants(catalog, *owner)) {
+      if (owner->oid == role.oid ||
+          std::ranges::count(entry->grants, role.oid, &catalog::Grant::grantee_oid) != 0) {
+        throw make_dependency_error(
+            role, fmt::format("default privileges on new {}s belonging to role {}",
+                              entry->object_kind, owner->name));
+      }
+    }
+  }
+}
+
 void drop_role(const Role& role, Context& context) {
   const SessionContext& session = context.get_session();
   if (role.oid == session.get_role_oid() ||
@@ -91,18 +118,25 @@ void drop_role(const Role& role, Context& context) {
     throw Error(sql_state::kDependentObjectsStillExist,
                 "cannot drop role {} because it is required by the database system", role.name);
   }
-  context.get_transaction().lock_object(role.oid, LockMode::kAccessExclusive);
+  context.get_transaction().get_object_locker().lock_object(role.oid, LockMode::kAccessExclusive);
   for (const auto& [oid, access] : context.get_catalog().list_accesses()) {
     const bool is_owner = access->owner_oid == role.oid;
     if (is_owner ||
         std::ranges::count(access->grants, role.oid, &catalog::Grant::grantee_oid) != 0) {
       const SecuredObject object = describe_object(context.get_catalog(), oid);
-      throw Error(sql_state::kDependentObjectsStillExist,
-                  "role \"{}\" cannot be dropped because some objects depend on it", role.name)
-          .with_detail(fmt::format("{} {} {}", is_owner ? "owner of" : "privileges for",
-                                   object.kind, object.name));
+      throw make_dependency_error(
+          role, fmt::format("{} {} {}", is_owner ? "owner of" : "privileges for", object.kind,
+                            object.name));
     }
   }
+  for (const auto& [oid, schema] : context.get_catalog().get_schemas()) {
+    for (const catalog::Extension& extension : schema->extensions) {
+      if (extension.owner_oid == role.oid) {
+        throw make_dependency_error(role, "owner of extension " + extension.name);
+      }
+    }
+  }
+  check_no_default_grants(role, context.get_catalog());
   for (const Role* other : list_roles(context.get_catalog())) {
     if (std::ranges::count(other->parent_oids, role.oid) != 0) {
       change_membership(*other, role, /*is_grant=*/false, context);
@@ -112,6 +146,10 @@ void drop_role(const Role& role, Context& context) {
 }
 
 }  // namespace
+
+void lock_roles(Context& context) {
+  context.lock_name(kDatabaseOid, "roles", LockMode::kAccessExclusive);
+}
 
 const Role& open_role(const Node& specification, Context& context) {
   const std::string name = read_role_name(specification, context.get_session());
@@ -174,6 +212,50 @@ std::string execute_alter_role(const Node& statement, Context& context) {
   for (const auto& [name, argument] : options) {
     apply_attribute(role, name, *argument);
   }
+  context.put_object(std::move(role));
+  return "ALTER ROLE";
+}
+
+std::string execute_alter_role_setting(const Node& statement, Context& context) {
+  const Node& assignment = statement["setstmt"];
+  const std::string& kind = assignment["kind"].get_string();
+  if (!statement["role"] || kind == "VAR_SET_MULTI") {
+    throw_unsupported(statement["role"] ? "ALTER ROLE ... SET TRANSACTION" : "ALTER ROLE ALL");
+  }
+  const SessionContext& session = context.get_session();
+  const Oid oid =
+      require_role(context.get_catalog(), read_role_name(statement["role"], session)).oid;
+  if (oid != session.get_role_oid()) {
+    context.get_authorizer().check_superuser("alter role");
+  }
+  const std::string& database_name = statement["database"].get_string();
+  const bool is_for_database = !database_name.empty();
+  if (is_for_database && database_name != session.get_database_name()) {
+    throw Error(sql_state::kInvalidCatalogName, "database \"{}\" does not exist", database_name);
+  }
+  context.require_cluster_version_2("ALTER ROLE ... SET");
+  lock_roles(context);
+  Role role = context.lock_role(oid);
+  std::string name;  // Empty for all.
+  std::optional<std::string> value;
+  if (kind != "VAR_RESET_ALL") {
+    std::tie(name, value) = session.parse_default_setting(assignment);
+  }
+  const auto is_match = [&](const catalog::RoleSetting& setting) {
+    return setting.is_for_database == is_for_database && (name.empty() || setting.name == name);
+  };
+  if (!value) {
+    std::erase_if(role.settings, is_match);
+  } else if (const auto match = std::ranges::find_if(role.settings, is_match);
+             match != role.settings.end()) {
+    match->value = *value;
+  } else {
+    // A login applies the settings in order, so those for the database come last.
+    role.settings.insert(std::ranges::upper_bound(role.settings, is_for_database, {},
+                                                  &catalog::RoleSetting::is_for_database),
+                         {name, *value, is_for_database});
+  }
+  check_settings_size(role);
   context.put_object(std::move(role));
   return "ALTER ROLE";
 }

@@ -4,6 +4,7 @@
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/statements.h"
 #include "sql/parser/options.h"
+#include "transaction/counters.h"
 #include "types/format.h"
 #include "types/identifier.h"
 
@@ -139,7 +140,8 @@ void store_sequence(catalog::Sequence sequence, Context& context, bool keeps_cou
               sequence.maximum_value);
   if (const catalog::Sequence* original = context.get_catalog().find_sequence(sequence.oid);
       original != nullptr && original->counter_id == sequence.counter_id) {
-    check_range("current value", context.get_transaction().read_sequence_value(*original),
+    check_range("current value",
+                context.get_transaction().get_sequences().read_position(*original).value,
                 sequence.minimum_value, sequence.maximum_value);
     if (!keeps_counter) {
       sequence.counter_id = context.allocate_oid();
@@ -260,7 +262,7 @@ std::string create_column_sequence(const catalog::Table& table, const catalog::C
   apply_options(sequence, arguments, true, context);
   store_sequence(sequence, context);
   if (context.get_catalog().find_table(table.oid) != nullptr) {
-    assign_owner(sequence.oid, get_owner_oid(context.get_catalog(), table.oid), context);
+    initialize_access(sequence.oid, get_owner_oid(context.get_catalog(), table.oid), context);
   }
   return format_sequence_reference(sequence, context.get_catalog());
 }

@@ -14,6 +14,8 @@ std::string execute_truncate(const Node& statement, Context& context);
 
 // comment.cc
 std::string execute_comment(const Node& statement, Context& context);
+// Replaces an entry in the ObjectComments of the locked `container_oid`. An empty text removes it.
+void store_comment(Oid container_oid, catalog::Comment comment, Context& context);
 
 // drop.cc
 std::string execute_drop(const Node& statement, Context& context);

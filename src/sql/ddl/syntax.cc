@@ -1,5 +1,6 @@
 #include "sql/ddl/syntax.h"
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/str_join.h>
 
 #include "common/error.h"
@@ -37,9 +38,13 @@ void require_permanent_relation(const Node& range_variable) {
 }
 
 void check_storage_parameters(const Node& options) {
+  constexpr std::string_view kTuningParameters[] = {"deduplicate_items", "fillfactor",
+                                                    "log_autovacuum_min_duration",
+                                                    "parallel_workers", "toast_tuple_target"};
   for (const Node& option : options) {
     const std::string& name = option["defname"].get_string();
-    if (name != "fillfactor" && !name.starts_with("autovacuum_")) {
+    if (!absl::c_linear_search(kTuningParameters, name) && !name.starts_with("autovacuum_") &&
+        !name.starts_with("vacuum_")) {
       throw_unsupported(fmt::format("storage parameter \"{}\"", name));
     }
   }

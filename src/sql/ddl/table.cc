@@ -1,6 +1,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/column_options.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/foreign_keys.h"
@@ -29,12 +30,16 @@ void apply_table_command(const Node& command, TableEditor& editor) {
     editor.set_column_not_null(name, type == "AT_SetNotNull");
   } else if (type == "AT_AlterColumnType") {
     editor.set_column_type(name, definition);
+  } else if (is_column_option_command(command)) {
+    editor.set_column_options(name, command);
   } else if (type == "AT_AddIdentity") {
     editor.add_identity(name, definition);
   } else if (type == "AT_SetIdentity") {
     editor.alter_identity(name, definition);
   } else if (type == "AT_DropIdentity") {
     editor.drop_identity(name, is_conditional);
+  } else if (type == "AT_DropExpression") {
+    editor.drop_generation_expression(name, is_conditional);
   } else if (type == "AT_AddConstraint") {
     editor.add_constraint(definition);
   } else if (type == "AT_ValidateConstraint") {
@@ -62,6 +67,33 @@ int get_command_pass(const Node& command) {
   return type == "AT_AddColumn" ? 2 : 3;
 }
 constexpr int kPassCount = 4;
+
+// Returns PostgreSQL's lock mode, also for the commands that are refused.
+LockMode get_command_lock_mode(const Node& command) {
+  constexpr std::string_view kOnlineTypes[] = {"AT_ClusterOn",       "AT_DropCluster",
+                                               "AT_ResetRelOptions", "AT_SetRelOptions",
+                                               "AT_SetStatistics",   "AT_ValidateConstraint"};
+  const std::string& type = command["subtype"].get_string();
+  if (absl::c_linear_search(kOnlineTypes, type) || is_column_option_command(command)) {
+    return LockMode::kShareUpdateExclusive;
+  }
+  return type == "AT_AddConstraint" && command["def"]["contype"].get_string() == "CONSTR_FOREIGN"
+             ? LockMode::kShareRowExclusive
+             : LockMode::kAccessExclusive;
+}
+
+// Accepts only storage parameters, which have no effect.
+std::string execute_alter_index(const Node& statement, Context& context) {
+  for (const Node& command : statement["cmds"]) {
+    if (!command["subtype"].get_string().ends_with("RelOptions")) {
+      throw_unsupported("this form of ALTER INDEX");
+    }
+    check_storage_parameters(command["def"]);
+  }
+  context.open_relation(read_range_variable(statement["relation"]), RelationKind::kIndex,
+                        LockMode::kShareUpdateExclusive, statement["missing_ok"].get_boolean());
+  return "ALTER INDEX";
+}
 
 // Throws unless `relation` is a table: 0A000 for a command that PostgreSQL allows on its kind.
 void check_alterable(const catalog::Relation& relation, const Node& statement) {
@@ -171,17 +203,23 @@ std::string execute_alter_table(const Node& statement, Context& context) {
   }
   if (const std::string& type = statement["objtype"].get_string(); type == "OBJECT_VIEW") {
     return execute_alter_view(statement, context);
+  } else if (type == "OBJECT_INDEX") {
+    return execute_alter_index(statement, context);
   } else if (type != "OBJECT_TABLE") {
     throw_unsupported("this form of ALTER " + describe_enumerator(type));
   }
-  bool only_adds_columns = true;
+  LockMode lock_mode = LockMode::kShareUpdateExclusive;
+  bool is_online = true;
   for (const Node& command : statement["cmds"]) {
-    only_adds_columns &= command["subtype"].get_string() == "AT_AddColumn";
+    const std::string& type = command["subtype"].get_string();
+    lock_mode = std::max(lock_mode, get_command_lock_mode(command));
+    is_online &=
+        type == "AT_AddColumn" || (type == "AT_AddConstraint" && command["def"]["indexname"]);
   }
   if (const catalog::Relation relation =
           context.open_relation(read_range_variable(statement["relation"]), RelationKind::kAny,
-                                LockMode::kAccessExclusive, statement["missing_ok"].get_boolean(),
-                                privilege::kOwnership, choose_wait_policy(only_adds_columns))) {
+                                lock_mode, statement["missing_ok"].get_boolean(),
+                                privilege::kOwnership, choose_wait_policy(is_online))) {
     check_alterable(relation, statement);
     context.check_table_not_in_use(*relation.table, "ALTER TABLE");
     TableEditor editor(context, *relation.table);
@@ -254,8 +292,19 @@ std::string execute_rename(const Node& statement, Context& context) {
                             : keyword == "SEQUENCE"         ? RelationKind::kSequence
                                                             : RelationKind::kAny;
   const QualifiedName name = read_range_variable(statement["relation"]);
-  const catalog::Relation relation = context.open_relation(name, kind, LockMode::kAccessExclusive,
-                                                           statement["missing_ok"].get_boolean());
+  const auto open_relation = [&](LockMode mode) {
+    return context.open_relation(name, kind, mode, statement["missing_ok"].get_boolean());
+  };
+  // No running statement depends on the name of an index.
+  const bool is_index =
+      context.get_catalog()
+          .resolve_relation(name.schema_name, name.name, context.get_session().get_search_path())
+          .index != nullptr;
+  catalog::Relation relation =
+      open_relation(is_index ? LockMode::kShareUpdateExclusive : LockMode::kAccessExclusive);
+  if (is_index && relation && relation.index == nullptr) {
+    relation = open_relation(LockMode::kAccessExclusive);
+  }
   if (relation && !relation.is_table() && (is_column || is_constraint)) {
     throw Error(sql_state::kWrongObjectType, "\"{}\" is not a table or view", name.name);
   }
@@ -299,7 +348,7 @@ std::string execute_truncate(const Node& statement, Context& context) {
     assign_new_storage(table, context);
     context.put_object(std::move(table));
   }
-  context.get_transaction().log_truncation(truncation);
+  context.get_transaction().get_schema_writer().log_truncation(truncation);
   return "TRUNCATE TABLE";
 }
 

@@ -5,6 +5,7 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
+#include "sql/ddl/column_options.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
@@ -102,8 +103,10 @@ void check_column_type(std::string_view column_name, types::Type type) {
     throw Error(sql_state::kInvalidTableDefinition, "column \"{}\" has pseudo-type {}", column_name,
                 types::format_type(type));
   }
-  // Their text depends on the current catalog, which a decoder of older WAL cannot use.
-  if (types::is_oid_alias_type(base_type)) {
+  // An OID alias's text depends on the current catalog, which a decoder of older WAL cannot use.
+  // A node of format 1 cannot read the other two.
+  if (types::is_oid_alias_type(base_type) || base_type == types::kTid ||
+      base_type == types::kPgSnapshot) {
     throw_unsupported(fmt::format("a column of type {}", types::format_type(type)));
   }
 }
@@ -152,12 +155,15 @@ std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is
   catalog::Column column{name, get_next_column_number(table_.columns),
                          resolve_column_type(name, definition, context_)};
   column.collation = resolve_column_collation(definition, column.type.oid, context_);
-  const auto set_default = [&](std::string expression) {
-    if (!column.default_expression.empty()) {
+  const auto check_no_default = [&] {
+    if (!column.default_expression.empty() || column.is_generated()) {
       throw Error(sql_state::kSyntaxError,
                   "multiple default values specified for column \"{}\" of table \"{}\"", name,
                   table_.name);
     }
+  };
+  const auto set_default = [&](std::string expression) {
+    check_no_default();
     column.default_expression = std::move(expression);
   };
   const auto add_sequence = [&](const Node& options) {
@@ -183,6 +189,11 @@ std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is
       column.identity =
           static_cast<catalog::Identity>(constraint["generated_when"].get_string()[0]);
       add_sequence(constraint["options"]);
+    } else if (type == "CONSTR_GENERATED") {
+      check_no_default();
+      new_generation_expressions_[column.number] = &constraint["raw_expr"];
+      column.generation_expression =
+          deparse_expression(constraint["raw_expr"], context_.make_bind_environment());
     } else if (type != "CONSTR_ATTR_NOT_DEFERRABLE" && type != "CONSTR_ATTR_IMMEDIATE") {
       table_constraints.push_back(&constraint);
     }
@@ -222,8 +233,13 @@ void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool 
     context_.throw_unless_tolerated(is_missing_ok, make_missing_column_error(table_, name));
     return;
   }
+  const catalog::AttributeNumber number = require_column(table_, name).number;
+  for (const std::string& dependent : list_generated_dependents(number)) {
+    context_.require_cascade(is_cascade, fmt::format("column {} of table {}", name, table_.name),
+                             fmt::format("column {} of table {}", dependent, table_.name));
+    drop_column(dependent, /*is_missing_ok=*/false, is_cascade);
+  }
   catalog::Column& column = get_mutable_column(name);
-  const catalog::AttributeNumber number = column.number;
   column = {.name = fmt::format("........pg.dropped.{}........", number),
             .number = number,
             .type = column.type,
@@ -295,6 +311,10 @@ void TableEditor::rename_column(const std::string& old_name, const std::string& 
 void TableEditor::set_column_default(const std::string& name, const Node& expression) {
   catalog::Column& column = get_mutable_column(name);
   check_not_identity(column);
+  if (column.is_generated()) {
+    throw Error(sql_state::kSyntaxError, R"(column "{}" of relation "{}" is a generated column)",
+                name, table_.name);
+  }
   column.default_expression.clear();
   if (expression) {
     column.default_expression = format_default(expression, context_);
@@ -315,8 +335,12 @@ void TableEditor::set_column_not_null(const std::string& name, bool is_not_null)
                   "column \"{}\" is in index used as replica identity", name);
     }
   }
-  needs_validation_ |= is_not_null && !column.is_not_null;
+  needs_validation_ |= is_not_null && !column.is_not_null && !is_proven_not_null(column);
   column.is_not_null = is_not_null;
+}
+
+void TableEditor::set_column_options(const std::string& name, const Node& command) {
+  apply_column_options(command, get_mutable_column(name), context_);
 }
 
 void TableEditor::make_casts_explicit(catalog::AttributeNumber number) {
@@ -364,6 +388,23 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   }
   remove_null_default(column);
   const Node& using_expression = definition["raw_default"];
+  if (!list_generated_dependents(column.number).empty()) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "cannot alter type of a column used by a generated column");
+  }
+  if (column.is_generated()) {
+    if (using_expression) {
+      constexpr SqlState kInvalidColumnDefinition = "42611";
+      throw Error(kInvalidColumnDefinition,
+                  "cannot specify USING when altering type of generated column");
+    }
+    if (!is_immutable(bind_table_expression(*parse_expression(column.generation_expression), table_,
+                                            type, "column generation expressions",
+                                            context_.make_bind_environment())
+                          .expression)) {
+      throw Error(sql_state::kInvalidObjectDefinition, "generation expression is not immutable");
+    }
+  }
   if (!types::can_cast(column.type.oid, type.oid, types::CastContext::kAssignment) &&
       (!using_expression || !column.default_expression.empty())) {
     throw Error(sql_state::kDatatypeMismatch,

@@ -8,14 +8,21 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/view.h"
+<<<<<<< HEAD
 #include "sql/functions/object_names.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "sql/parser/parser.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "sql/parser/statement_name.h"
+#include "types/identifier.h"
 
 namespace walshift::sql::ddl {
 namespace {
 
 constexpr size_t kMaxIndexColumnCount = 32;
 
+<<<<<<< HEAD
 // A stored check uses the sequences that it names without USAGE on their schemas, so its author
 // needs that privilege.
 void check_named_sequences(const Expression& check, SessionContext& session) {
@@ -37,6 +44,15 @@ void check_named_sequences(const Expression& check, SessionContext& session) {
       }
     }
   });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+bool has_conjunct(const Expression& condition, const Expression& conjunct) {
+  return are_expressions_equal(condition, conjunct) ||
+         (condition.kind == ExpressionKind::kAnd &&
+          std::ranges::any_of(condition.arguments, [&](const Expression& operand) {
+            return has_conjunct(operand, conjunct);
+          }));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace
@@ -59,9 +75,8 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
   if (constraint["deferrable"] && type != "CONSTR_FOREIGN") {
     throw_unsupported("DEFERRABLE for a constraint other than a foreign key");
   }
-  reject_fields(constraint, {{"indexname", "USING INDEX"},
-                             {"indexspace", "TABLESPACE"},
-                             {"generated_when", "a generated column"}});
+  reject_fields(constraint,
+                {{"indexspace", "TABLESPACE"}, {"generated_when", "a generated column"}});
   check_storage_parameters(constraint["options"]);
   if (type == "CONSTR_CHECK") {
     add_check(constraint);
@@ -75,6 +90,8 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
     new_foreign_keys_.back().is_deferrable = true;
   } else if (type == "CONSTR_ATTR_DEFERRED") {
     new_foreign_keys_.back().is_initially_deferred = true;
+  } else if (constraint["indexname"]) {
+    add_key_using_index(constraint);
   } else if (type == "CONSTR_PRIMARY" || type == "CONSTR_UNIQUE") {
     add_key(constraint,
             column_name.empty() ? constraint["keys"].get_strings() : std::vector{column_name});
@@ -136,11 +153,77 @@ void TableEditor::assign_index_identifiers(catalog::Index& index, std::string_vi
   }
 }
 
-void TableEditor::add_key(const Node& constraint, const std::vector<std::string>& column_names) {
-  const bool is_primary = constraint["contype"].get_string() == "CONSTR_PRIMARY";
-  if (is_primary && table_.primary_key) {
+bool TableEditor::is_proven_not_null(const catalog::Column& column) {
+  return std::ranges::any_of(table_.checks, [&](const catalog::CheckConstraint& check) {
+    if (!check.is_validated || !absl::c_linear_search(check.columns, column.number)) {
+      return false;
+    }
+    const std::string test = types::quote_identifier(column.name) + " IS NOT NULL";
+    return has_conjunct(bind_check(*parse_expression(check.expression)).expression,
+                        bind_check(*parse_expression(test)).expression);
+  });
+}
+
+void TableEditor::check_no_primary_key() const {
+  if (table_.primary_key) {
     throw Error(sql_state::kInvalidTableDefinition,
                 "multiple primary keys for table \"{}\" are not allowed", table_.name);
+  }
+}
+
+void TableEditor::add_key_using_index(const Node& constraint) {
+  if (original_ == nullptr) {
+    throw_unsupported("an existing index in CREATE TABLE");
+  }
+  const std::string& index_name = constraint["indexname"].get_string();
+  const catalog::Relation relation =
+      context_.get_catalog().find_relation(table_.schema_oid, index_name);
+  if (relation.index == nullptr) {
+    throw relation ? Error(sql_state::kWrongObjectType, "\"{}\" is not an index", index_name)
+                   : Error(sql_state::kUndefinedObject, "index \"{}\" does not exist", index_name);
+  }
+  const auto index = std::ranges::find(table_.indexes, index_name, &catalog::Index::name);
+  if (index == table_.indexes.end() || index->constraint_oid != kInvalidOid || !index->is_valid) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                R"("{}" is not a valid index of table "{}" that belongs to no constraint)",
+                index_name, table_.name);
+  }
+  const auto has_default_order = [](const catalog::IndexElement& element) {
+    return !element.order.is_descending && !element.order.are_nulls_first;
+  };
+  if (!index->is_unique || index->has_expressions() ||
+      !std::ranges::all_of(index->elements, has_default_order)) {
+    throw Error(sql_state::kWrongObjectType, "cannot create a constraint using index \"{}\"",
+                index_name)
+        .with_detail("The index must be unique, not partial, and on columns in the default order.");
+  }
+  if (const std::string& name = constraint["conname"].get_string();
+      !name.empty() && name != index_name) {
+    rename_index(index_name, name);
+  }
+  check_constraint_name(table_, index->name);
+  index->constraint_oid = context_.allocate_oid();
+  if (constraint["contype"].get_string() != "CONSTR_PRIMARY") {
+    return;
+  }
+  check_no_primary_key();
+  if (!index->are_nulls_distinct) {
+    throw Error(sql_state::kInvalidTableDefinition,
+                "primary keys cannot use NULLS NOT DISTINCT indexes");
+  }
+  for (const std::string& name : table_.get_column_names(index->columns)) {
+    set_column_not_null(name, true);
+  }
+  index->storage_id = 0;
+  index->elements.clear();
+  table_.primary_key = std::move(*index);
+  table_.indexes.erase(index);
+}
+
+void TableEditor::add_key(const Node& constraint, const std::vector<std::string>& column_names) {
+  const bool is_primary = constraint["contype"].get_string() == "CONSTR_PRIMARY";
+  if (is_primary) {
+    check_no_primary_key();
   }
   catalog::Index index{
       .name = constraint["conname"].get_string(),
@@ -171,7 +254,6 @@ void TableEditor::add_key(const Node& constraint, const std::vector<std::string>
   index.constraint_oid = context_.allocate_oid();
   if (is_primary) {
     table_.primary_key = std::move(index);
-    needs_rewrite_ = true;
   } else {
     table_.indexes.push_back(std::move(index));
   }
@@ -202,7 +284,6 @@ void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, b
                               fmt::format("constraint {} on table {}", name, table_.name),
                               is_cascade, context_);
     table_.primary_key.reset();
-    needs_rewrite_ = true;
   }
   if (const auto dropped = std::ranges::find(table_.checks, name, &catalog::CheckConstraint::name);
       dropped != table_.checks.end()) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "sql/executor/foreign_keys.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
 #include "types/row_codec.h"
@@ -17,6 +18,7 @@ TableEditor::TableEditor(Context& context, catalog::Table table)
 void TableEditor::apply_edits() {
   check_column_names(table_);
   check_index_types();
+  bind_generated_columns();
   store_table();
   if (original_ != nullptr) {
     for (const catalog::Column& column : original_->columns) {
@@ -30,7 +32,9 @@ void TableEditor::apply_edits() {
       if (key.is_validated &&
           !std::ranges::find(original_->foreign_keys, key.oid, &catalog::ForeignKey::oid)
                ->is_validated) {
-        validate_key(table_, key, context_);
+        // Writers have obeyed the key since it was added, so they may continue.
+        context_.lock_relation(key.parent_oid, LockMode::kRowShare);
+        validate_foreign_key(table_, key, context_.get_session());
       }
     }
   }
@@ -70,7 +74,11 @@ void TableEditor::store_table() {
   // Makes the rows that were committed during the lock wait visible.
   transaction::Transaction& transaction = context_.get_transaction();
   transaction.begin_statement();
-  if (needs_rewrite_) {
+  // Rows are stored by primary key.
+  const auto list_key_columns = [](const catalog::Table& table) {
+    return table.primary_key.value_or(catalog::Index()).columns;
+  };
+  if (needs_rewrite_ || list_key_columns(table_) != list_key_columns(*original_)) {
     rewrite_rows();
     return;
   }
@@ -81,7 +89,7 @@ void TableEditor::store_table() {
   }
   for (const catalog::Index& index : table_.indexes) {
     if (index.is_valid && original_->find_index(index.oid) == nullptr) {
-      transaction.build_index(table_, index);
+      transaction.get_schema_writer().build_index(table_, index);
     }
   }
 }
@@ -106,28 +114,35 @@ void TableEditor::rewrite_rows() {
   for (const Conversion& conversion : conversions_) {
     evaluators.emplace_back(conversion.expression, context_.get_session());
   }
+  for (const Conversion& generation : generations_) {
+    evaluators.emplace_back(generation.expression, context_.get_session());
+  }
   const auto validate_row = make_row_validator();
   types::Row old_row;
-  context_.get_transaction().rewrite_table(*original_, table_, [&](types::Row& row) {
-    old_row = row;
-    row.resize(table_.columns.size());
-    for (const catalog::Column& column : table_.columns) {
-      if (column.is_dropped) {
-        row[column.number - 1] = {};
-      }
-    }
-    for (size_t index = 0; index < conversions_.size(); ++index) {
-      const auto& [number, expression] = conversions_[index];
-      row[number - 1] = evaluators[index].evaluate_row(
-          expression.columns.empty() ? std::span<types::Value>() : old_row);
-    }
-    validate_row(row);
-  });
+  context_.get_transaction().get_schema_writer().rewrite_table(
+      *original_, table_, [&](types::Row& row) {
+        old_row = row;
+        row.resize(table_.columns.size());
+        for (const catalog::Column& column : table_.columns) {
+          if (column.is_dropped) {
+            row[column.number - 1] = {};
+          }
+        }
+        for (size_t index = 0; index < conversions_.size(); ++index) {
+          const auto& [number, expression] = conversions_[index];
+          row[number - 1] = evaluators[index].evaluate_row(
+              expression.columns.empty() ? std::span<types::Value>() : old_row);
+        }
+        for (size_t index = conversions_.size(); const Conversion& generation : generations_) {
+          row[generation.column - 1] = evaluators[index++].evaluate_row(row);
+        }
+        validate_row(row);
+      });
 }
 
 void TableEditor::validate_rows() {
   const auto validate_row = make_row_validator();
-  const auto scan = context_.get_transaction().open_latest_scan(table_);
+  const auto scan = context_.get_transaction().get_reader().open_latest_scan(table_);
   for (transaction::TableRow row; scan->read_row(row);) {
     validate_row(row.values);
   }
@@ -163,6 +178,7 @@ std::vector<std::string*> list_stored_expressions(catalog::Table& table) {
   std::vector<std::string*> expressions;
   for (catalog::Column& column : table.columns) {
     expressions.push_back(&column.default_expression);
+    expressions.push_back(&column.generation_expression);
   }
   for (catalog::CheckConstraint& check : table.checks) {
     expressions.push_back(&check.expression);

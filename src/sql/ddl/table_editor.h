@@ -23,12 +23,16 @@ class TableEditor {
   void rename_column(const std::string& old_name, const std::string& new_name);
   void set_column_default(const std::string& name, const Node& expression);
   void set_column_not_null(const std::string& name, bool is_not_null);
+  void set_column_options(const std::string& name, const Node& command);
   void set_column_type(const std::string& name, const Node& definition);
 
   // table_identity.cc
   void add_identity(const std::string& name, const Node& constraint);
   void alter_identity(const std::string& name, const Node& options);
   void drop_identity(const std::string& name, bool is_missing_ok);
+
+  // table_generation.cc
+  void drop_generation_expression(const std::string& name, bool is_missing_ok);
 
   // table_indexes.cc
   void add_index(const Node& statement);
@@ -54,11 +58,19 @@ class TableEditor {
 
   catalog::Column& get_mutable_column(std::string_view name);
   void check_not_identity(const catalog::Column& column) const;
+  // Validates the generated columns that the statement adds, once all columns are known.
+  void bind_generated_columns();
+  // Returns the names of the generated columns that read the column `number`.
+  std::vector<std::string> list_generated_dependents(catalog::AttributeNumber number) const;
   void reserve_index_name(const std::string& name);
   // Drops the foreign keys that depend on an index. `object` describes what the statement drops.
   void drop_index_dependents(Oid index_oid, std::string_view object, bool is_cascade);
   void add_check(const Node& constraint);
   void add_key(const Node& constraint, const std::vector<std::string>& column_names);
+  void add_key_using_index(const Node& constraint);
+  void check_no_primary_key() const;
+  // True if a validated check has the conjunct `column IS NOT NULL`.
+  bool is_proven_not_null(const catalog::Column& column);
   // Assigns the OID and storage, and reserves the name. A generated name ends with `label`.
   void assign_index_identifiers(catalog::Index& index, std::string_view label);
   // Sets the types and expression_columns of `index` from its stored expressions.
@@ -86,7 +98,9 @@ class TableEditor {
   const catalog::Table* original_;  // Null for a new table.
   catalog::Table table_;
   std::vector<Conversion> conversions_;
-  std::set<Oid> explicit_cast_oids_;  // The checks and indexes that make_casts_explicit rewrote.
+  std::map<catalog::AttributeNumber, const Node*> new_generation_expressions_;
+  std::vector<Conversion> generations_;  // These read the converted row.
+  std::set<Oid> explicit_cast_oids_;     // The checks and indexes that make_casts_explicit rewrote.
   // These are added last, since they can reference new keys.
   std::vector<ForeignKeyDefinition> new_foreign_keys_;
   bool needs_rewrite_ = false;

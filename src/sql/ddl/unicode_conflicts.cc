@@ -85,7 +85,7 @@ class ConflictList {
 
   // Adds the rows for which `is_valid` returns false or throws a data exception.
   void add_invalid_rows(const std::function<bool(const types::Row&)>& is_valid) {
-    const auto scan = session_.get_transaction().open_scan(table_);
+    const auto scan = session_.get_transaction().get_reader().open_scan(table_);
     for (transaction::TableRow row; !is_full() && scan->read_row(row);) {
       runtime::yield_if_due();
       try {

@@ -106,13 +106,15 @@ class Migration {
 
   // Returns null if the table was dropped.
   catalog::TablePtr open_table(Oid oid, LockMode mode) {
-    transaction_.lock_table(oid, mode, transaction::WaitPolicy::kWaitIntermittently);
+    transaction_.get_object_locker().lock_table(oid, mode,
+                                                transaction::WaitPolicy::kWaitIntermittently);
     transaction_.begin_statement();
     return transaction_.get_catalog()->share_table(oid);
   }
 
   void put_table(Table table) {
-    transaction_.change_catalog(std::array{catalog::make_put_change(std::move(table))});
+    transaction_.get_schema_writer().change_catalog(
+        std::array{catalog::make_put_change(std::move(table))});
   }
 
   // `edit` returns whether it changed its argument. It is called again once the table is locked.
@@ -155,10 +157,10 @@ class Migration {
           std::ranges::count(objects, copy.oid, &Object::replaced_oid) > 0) {
         continue;
       }
-      copy.replaced_oid = std::exchange(copy.oid, transaction_.allocate_oid());
+      copy.replaced_oid = std::exchange(copy.oid, transaction_.get_schema_writer().allocate_oid());
       copy.name = fmt::format("pg_unicode_{}", copy.oid);
       if constexpr (std::is_same_v<Object, catalog::Index>) {
-        copy.storage_id = transaction_.allocate_oid();
+        copy.storage_id = transaction_.get_schema_writer().allocate_oid();
         copy.is_valid = false;
       } else {
         copy.is_validated = false;
@@ -253,12 +255,13 @@ class Migration {
 
   // Returns false if the replacements must be built again.
   bool switch_rules() {
-    transaction_.set_lock_timeout(kSwitchLockTimeout);
-    transaction_.lock_object(kCharacterRulesLockId, LockMode::kShare);
+    transaction_.get_context().set_lock_timeout(kSwitchLockTimeout);
+    transaction_.get_object_locker().lock_object(kCharacterRulesLockId, LockMode::kShare);
     transaction_.begin_statement();
     auto tables = transaction_.get_catalog()->list_tables();
     std::erase_if(tables, [&](const auto& entry) { return !is_affected(*entry.second); });
     const TimePoint deadline = make_deadline(kSwitchLockTimeout);
+<<<<<<< HEAD
     const auto lock_table = [&](Oid oid, LockMode mode) {
       transaction_.set_lock_timeout(std::max<Duration>(deadline - get_monotonic_time(), 1ms));
       transaction_.lock_table(oid, mode);
@@ -270,6 +273,18 @@ class Migration {
         return false;
       }
       Table table = *locked_table;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    for (const auto& [oid, unlocked_table] : tables) {
+      transaction_.set_lock_timeout(std::max<Duration>(deadline - get_monotonic_time(), 1ms));
+      transaction_.lock_table(oid, LockMode::kAccessExclusive);
+      Table table = *transaction_.get_catalog()->find_table(oid);
+=======
+    for (const auto& [oid, unlocked_table] : tables) {
+      transaction_.get_context().set_lock_timeout(
+          std::max<Duration>(deadline - get_monotonic_time(), 1ms));
+      transaction_.get_object_locker().lock_table(oid, LockMode::kAccessExclusive);
+      Table table = *transaction_.get_catalog()->find_table(oid);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       if (!adopt_replacements(table)) {
         return false;
       }
@@ -292,7 +307,7 @@ class Migration {
     for (;; runtime::sleep_for(kSwitchRetryInterval)) {
       const absl::Cleanup cleanup = [&] {
         transaction_.rollback();
-        transaction_.set_lock_timeout({});
+        transaction_.get_context().set_lock_timeout({});
       };
       try {
         return switch_rules();
@@ -319,7 +334,8 @@ class Migration {
 void enable_unicode_rules(transaction::Transaction& transaction) {
   catalog::Schema schema = *transaction.get_catalog()->find_schema(catalog::kSystemSchemaOid);
   schema.has_unicode_rules = true;
-  transaction.change_catalog(std::array{catalog::make_put_change(std::move(schema))});
+  transaction.get_schema_writer().change_catalog(
+      std::array{catalog::make_put_change(std::move(schema))});
 }
 
 std::vector<std::string> migrate_to_unicode_rules(SessionContext& session,

@@ -244,7 +244,7 @@ std::string execute_create_table_as(const Node& statement, Context& context) {
   }
   while (cursor->fetch_row()) {
     const std::span<const types::Value> row = cursor->get_row();
-    context.get_transaction().insert_row(*table, {row.begin(), row.end()});
+    context.get_transaction().get_writer().insert_row(*table, {row.begin(), row.end()});
   }
   return cursor->get_command_tag();
 }

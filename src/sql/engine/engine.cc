@@ -9,6 +9,7 @@
 #include "sql/ddl/ddl.h"
 #include "sql/engine/literal_extraction.h"
 #include "sql/engine/plan_cache.h"
+#include "sql/engine/row_extraction.h"
 #include "sql/engine/saved_plan.h"
 #include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
@@ -16,12 +17,16 @@
 #include "sql/system/system_catalog.h"
 #include "transaction/transaction.h"
 #include "types/format.h"
+#include "types/text.h"
 
 namespace walshift::sql {
 namespace {
 
 // A longer text is cached only on request, because it usually contains data that does not recur.
 constexpr size_t kMaxCachedTextSize = 4096;
+
+// The literals of a longer text would need a memory reservation.
+constexpr size_t kMaxTemplateSourceSize = size_t{32} << 10;
 
 std::atomic<size_t> resident_plan_size = 0;
 
@@ -40,6 +45,15 @@ void process_text(std::string_view text, const auto& function) {
 bool is_cached_by_default(const Plan& plan) {
   return plan.get_statement().text.size() <= kMaxCachedTextSize &&
          plan.get_memory_size() <= PlanCache::get_capacity() / 4;
+}
+
+std::optional<StatementTemplate> make_template(std::string_view text) {
+  std::optional<StatementTemplate> result =
+      text.size() <= kMaxTemplateSourceSize ? extract_literals(text) : std::nullopt;
+  if (result && result->text.size() > kMaxCachedTextSize) {
+    result.reset();
+  }
+  return result;
 }
 
 // DDL resolves its names when it executes.
@@ -81,6 +95,7 @@ bool validate_plan(const StatementPlan& plan, SessionContext& session) {
   return plan.is_current(session);
 }
 
+<<<<<<< HEAD
 // Returns false if the rows have advanced past a change that the statement's catalog lacks.
 bool try_prepare_read(transaction::Transaction& transaction) {
   if (transaction.get_options().isolation_level == transaction::IsolationLevel::kRepeatableRead) {
@@ -91,10 +106,16 @@ bool try_prepare_read(transaction::Transaction& transaction) {
 }
 
 // True for errors in the statement's text, as opposed to cancellation or a failed lock wait.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+// True for errors in the statement's text, as opposed to cancellation or a failed lock wait.
+=======
+// True for errors in the statement's text and for a lack of memory, for which the ordinary path
+// waits, as opposed to cancellation or a failed lock wait.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 bool is_statement_error(const Error& error) {
   const std::string_view error_class = error.get_state().substr(0, 2);
   return error_class == "0A" || error_class == "22" || error_class == "3F" || error_class == "42" ||
-         error_class == "54";
+         error_class == "54" || error.get_state() == sql_state::kOutOfMemory;
 }
 
 // BEGIN and COMMIT have no plan to cache. Each thread has its own trees, so that their reference
@@ -167,7 +188,7 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
   const types::FormatOptions& options = session.get_format_options();
   const types::TimeZone zone = literal_zone.value_or(options.time_zone);
   while (!plan || plan->get_literal_zone().value_or(zone) != zone ||
-         !validate_plan(*plan, session)) {
+         !plan->is_valid_in(options.datetime_style) || !validate_plan(*plan, session)) {
     const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
     // Roles share the plan, so it checks its names at each execution.
     const CatalogNameResolver object_names(session, /*checks_schema_usage=*/false);
@@ -176,7 +197,13 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
       plan = std::make_unique<const StatementPlan>(
           statement, parameter_oids,
           BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
+<<<<<<< HEAD
                           &object_names, options.enums, zone});
+||||||| f3cb858 (Restore the tree of 0.2.0)
+                          options.object_names, options.enums, zone});
+=======
+                          options.object_names, options.enums, zone, options.datetime_style});
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     });
     if (is_cached_by_default(*plan)) {
       plan_cache_->add_plan(plan);
@@ -241,30 +268,22 @@ PlanPtr Engine::restore_plan(SavedPlan& saved, const MemoryReserver& reserve_mem
   return plan;
 }
 
-std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
-                                                          SessionContext& session) {
-  const auto extracted =
-      text.size() <= kMaxCachedTextSize / 2 ? extract_literals(text) : std::nullopt;
-  if (!extracted) {
-    return std::nullopt;
-  }
+std::optional<ParameterizedPlan> Engine::bind_template(std::string_view template_text,
+                                                       std::span<const Oid> literal_types,
+                                                       const auto& convert_literals,
+                                                       SessionContext& session) {
   session.get_transaction().begin_statement(/*is_query=*/false);
   try {
-    const PlanCache::Entry cached = plan_cache_->find_plan(
-        extracted->text, extracted->literal_types, session.get_search_path());
+    const PlanCache::Entry cached =
+        plan_cache_->find_plan(template_text, literal_types, session.get_search_path());
     const std::vector<Statement> parsed =
-        cached ? std::vector<Statement>() : parse_sql(extracted->text);
+        cached ? std::vector<Statement>() : parse_sql(template_text);
     ParameterizedPlan result{acquire_plan(cached ? cached->get_statement() : parsed.at(0),
-                                          extracted->literal_types, cached, session)};
+                                          literal_types, cached, session)};
     if (static_cast<const StatementPlan&>(*result.plan).needs_literals()) {
       return std::nullopt;
     }
-    result.parameters.reserve(extracted->literals.size());
-    for (size_t i = 0; i < extracted->literals.size(); ++i) {
-      result.parameters.push_back(types::parse_text(extracted->literals[i],
-                                                    result.plan->get_parameter_types()[i].oid,
-                                                    session.get_format_options()));
-    }
+    result.parameters = convert_literals(result.plan->get_parameter_types());
     return result;
   } catch (const Error& error) {
     // The original text either is valid or reports the error at its own position.
@@ -275,8 +294,77 @@ std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
   }
 }
 
+<<<<<<< HEAD
 const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session,
                                              bool is_described) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session) {
+=======
+std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
+                                                          SessionContext& session) {
+  const std::optional<StatementTemplate> extracted = make_template(text);
+  if (!extracted) {
+    return std::nullopt;
+  }
+  const auto convert_literals = [&](std::span<const types::Type> parameter_types) {
+    types::Row values;
+    values.reserve(parameter_types.size());
+    for (const std::string& literal : extracted->literals) {
+      values.push_back(types::parse_text(literal, parameter_types[values.size()].oid,
+                                         session.get_format_options()));
+    }
+    return values;
+  };
+  return bind_template(extracted->text, extracted->literal_types, convert_literals, session);
+}
+
+std::optional<ParameterizedPlan> Engine::prepare_row_template(std::string_view text,
+                                                              const MemoryReserver& reserve_memory,
+                                                              SessionContext& session) {
+  const std::optional<RowTemplate> rows = RowTemplate::extract_from(text, kMaxCachedTextSize);
+  if (!rows) {
+    return std::nullopt;
+  }
+  reserve_memory(rows->get_max_memory_size());
+  const auto convert_literals = [&](std::span<const types::Type> parameter_types) {
+    types::check_utf8(text);
+    return rows->convert_literals(parameter_types, session.get_format_options());
+  };
+  return bind_template(rows->get_text(), {}, convert_literals, session);
+}
+
+std::vector<std::string_view> Engine::split_for_templates(std::string_view text) const {
+  if (text.size() > kMaxTemplateSourceSize) {
+    return {};
+  }
+  std::vector<std::string_view> statements = split_statements(text);
+  try {
+    for (const std::string_view statement : statements) {
+      types::check_utf8(statement);
+      const std::optional<StatementTemplate> extracted = make_template(statement);
+      if (!extracted && statement.size() > kMaxCachedTextSize) {
+        return {};
+      }
+      if (!extracted || !plan_cache_->find_any_plan(extracted->text)) {
+        parse_statements(statement);
+      }
+    }
+  } catch (const Error& error) {
+    if (!is_statement_error(error)) {
+      throw;
+    }
+    return {};
+  }
+  return statements;
+}
+
+bool Engine::is_plan_current(const Plan& plan, SessionContext& session) {
+  session.get_transaction().begin_statement(/*is_query=*/false);
+  return validate_plan(static_cast<const StatementPlan&>(plan), session);
+}
+
+const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   transaction::Transaction& transaction = session.get_transaction();
   const auto& old_plan = static_cast<const StatementPlan&>(*plan);
   transaction.begin_statement();
@@ -284,7 +372,7 @@ const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& sess
     transaction.begin_statement();
   }
   if (old_plan.needs_write_access()) {
-    transaction.check_writable(old_plan.get_command_name());
+    transaction.get_context().check_writable(old_plan.get_command_name());
   }
   if (validate_plan(old_plan, session)) {
     return old_plan;
@@ -306,8 +394,16 @@ const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& sess
 }
 
 std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Value> parameters,
+<<<<<<< HEAD
                                             SessionContext& session, bool is_described) {
   WALSHIFT_CHECK(parameters.size() == plan->get_parameter_types().size());
+||||||| f3cb858 (Restore the tree of 0.2.0)
+                                            SessionContext& session) {
+  WALSHIFT_CHECK(parameters.size() == plan->get_parameter_types().size());
+=======
+                                            SessionContext& session) {
+  WALSHIFT_CHECK(parameters.size() >= plan->get_parameter_types().size());
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (plan->is_ddl()) {
     const auto start_query = [&](const Statement& query, bool needs_rows) {
       PlanPtr query_plan = prepare(query, {}, session);

@@ -115,15 +115,35 @@ class Engine {
   PlanPtr restore_plan(SavedPlan& saved, const MemoryReserver& reserve_memory,
                        SessionContext& session);
 
-  // Prepares the simple query `text` with its literals as parameters, so that statements that
+  // Prepares `text` with its literals as parameters, so that statements that
   // differ only in literals are parsed and planned once. On nullopt, the caller parses `text`
   // itself.
   std::optional<ParameterizedPlan> prepare_template(std::string_view text, SessionContext& session);
 
+  // Like prepare_template, for an INSERT with many rows. The plan inserts one row, and the result
+  // has the parameters of all.
+  std::optional<ParameterizedPlan> prepare_row_template(std::string_view text,
+                                                        const MemoryReserver& reserve_memory,
+                                                        SessionContext& session);
+
+  // Returns the statements of `text` if it has several, all with valid syntax, that can be prepared
+  // one by one from templates. Otherwise the result is empty, and the caller parses `text` whole.
+  std::vector<std::string_view> split_for_templates(std::string_view text) const;
+
+  // Returns whether `plan`, which is not DDL, is current with its tables locked.
+  static bool is_plan_current(const Plan& plan, SessionContext& session);
+
   // Starts an execution. A statement that writes runs to completion here. If the catalog has
   // changed, `plan` is replaced by a new plan with the same parameter and result types, or the
+<<<<<<< HEAD
   // call throws 0A000. `parameters` has one value per parameter type. The result types may change
   // unless `is_described`.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  // call throws 0A000. `parameters` has one value per parameter type.
+=======
+  // call throws 0A000. `parameters` has one value per parameter type, or is from
+  // prepare_row_template.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::unique_ptr<Cursor> open_cursor(PlanPtr& plan, std::vector<types::Value> parameters,
                                       SessionContext& session, bool is_described = true);
 
@@ -143,6 +163,12 @@ class Engine {
                        std::optional<types::TimeZone> literal_zone = std::nullopt);
   const StatementPlan& begin_execution(PlanPtr& plan, SessionContext& session,
                                        bool is_described = true);
+
+  // `convert_literals` receives the plan's parameter types, and returns the parameters.
+  std::optional<ParameterizedPlan> bind_template(std::string_view template_text,
+                                                 std::span<const Oid> literal_types,
+                                                 const auto& convert_literals,
+                                                 SessionContext& session);
 
   std::unique_ptr<FunctionRegistry> functions_;
   VirtualTableRegistry virtual_tables_;

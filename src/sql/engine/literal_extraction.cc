@@ -1,6 +1,7 @@
 #include "sql/engine/literal_extraction.h"
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <utility>
 
@@ -10,21 +11,7 @@
 namespace walshift::sql {
 namespace {
 
-// Returns the value of a complete '...' literal.
-std::optional<std::string> unquote_string(std::string_view text) {
-  if (text.size() < 2 || text.front() != '\'' || text.back() != '\'') {
-    return std::nullopt;
-  }
-  const std::string_view body = text.substr(1, text.size() - 2);
-  std::string value;
-  for (size_t i = 0; i < body.size(); ++i) {
-    if (body[i] == '\'' && (++i == body.size() || body[i] != '\'')) {
-      return std::nullopt;
-    }
-    value += body[i];
-  }
-  return value;
-}
+constexpr std::string_view kWhitespace = " \t\r\n";
 
 // Returns nullopt if a preceding minus sign could change the type.
 std::optional<Oid> find_integer_type(std::string_view digits) {
@@ -36,25 +23,33 @@ std::optional<Oid> find_integer_type(std::string_view digits) {
   return value <= INT32_MAX ? types::kInt4 : types::kInt8;
 }
 
+bool starts_plannable_statement(const Token& token) {
+  return token.is_any_keyword({"select", "insert", "update", "delete", "with"});
+}
+
 // libpg_query reads `name $1` as a cast, which is right only for a string.
 bool can_end_type_name(const Token& token) {
-  constexpr std::string_view kKeywordsBeforeNumber[] = {
-      "limit", "between", "and", "select", "offset", "then",     "else",
-      "when",  "where",   "or",  "from",   "for",    "returning"};
   return token.kind == TokenKind::kQuotedIdentifier || token.text == ")" ||
          (token.kind == TokenKind::kWord &&
-          std::ranges::none_of(kKeywordsBeforeNumber,
-                               [&](auto keyword) { return token.is_keyword(keyword); }));
+          !token.is_any_keyword({"limit", "between", "and", "select", "offset", "then", "else",
+                                 "when", "where", "or", "from", "for", "returning"}));
 }
+
+// A key list follows ORDER BY, GROUP BY, PARTITION BY or DISTINCT ON. A literal there can be a
+// column position, or part of an expression that has to match one in the select list.
+enum class ExtractionScope {
+  kAll,         // Fails if a literal follows a key list.
+  kConditions,  // Only the outermost WHERE, LIMIT and OFFSET, which no key list refers to.
+};
 
 class LiteralExtractor {
  public:
-  explicit LiteralExtractor(std::string_view text) : lexer_(text), uncopied_text_(text) {}
+  LiteralExtractor(std::string_view text, ExtractionScope scope)
+      : lexer_(text), uncopied_text_(text), scope_(scope) {}
 
   std::optional<StatementTemplate> extract_all() {
     advance();
-    if (!token_.is_keyword("select") && !token_.is_keyword("insert") &&
-        !token_.is_keyword("update") && !token_.is_keyword("delete")) {
+    if (!starts_plannable_statement(token_)) {
       return std::nullopt;
     }
     while (token_.kind != TokenKind::kEnd) {
@@ -62,18 +57,20 @@ class LiteralExtractor {
         return std::nullopt;
       }
       if (token_.kind != TokenKind::kString && token_.kind != TokenKind::kDigits) {
-        follows_key_list_ |= token_.is_keyword("by") ||
-                             (token_.is_keyword("on") && previous_.is_keyword("distinct"));
+        track_clause();
         advance();
-      } else if (!is_replaceable() ||
-                 !(token_.kind == TokenKind::kString ? extract_string() : extract_number()) ||
-                 is_indirection()) {
+      } else if (!process_literal()) {
         return std::nullopt;
       }
     }
+    if (result_.literals.empty()) {
+      return std::nullopt;
+    }
     result_.text += uncopied_text_;
-    return result_.literals.empty() ? std::nullopt : std::optional(std::move(result_));
+    return std::move(result_);
   }
+
+  bool follows_key_list() const { return follows_key_list_; }
 
  private:
   void advance() {
@@ -81,9 +78,46 @@ class LiteralExtractor {
     previous_ = std::exchange(token_, lexer_.read_token());
     // A trailing comment stays in the template, because it can be malformed.
     if (token_.text == ";" &&
-        &uncopied_text_[uncopied_text_.find_last_not_of(" \t\r\n")] == token_.text.data()) {
+        &uncopied_text_[uncopied_text_.find_last_not_of(kWhitespace)] == token_.text.data()) {
       uncopied_text_ = {uncopied_text_.begin(), token_.text.begin()};
     }
+  }
+
+  void track_clause() {
+    if (token_.text == "(") {
+      ++depth_;
+      is_in_type_modifier_ = previous_.is_any_keyword(
+          {"numeric", "decimal", "varchar", "char", "varying", "timestamp", "timestamptz"});
+    } else if (token_.text == ")") {
+      --depth_;
+      is_in_type_modifier_ = false;
+    } else if (token_.is_keyword("by") ||
+               (token_.is_keyword("on") && previous_.is_keyword("distinct"))) {
+      follows_key_list_ = true;
+      is_in_condition_ &= depth_ > 0;
+    } else if (scope_ == ExtractionScope::kConditions && depth_ == 0) {
+      if (token_.is_any_keyword({"select", "having", "window", "returning"})) {
+        is_in_condition_ = false;
+      } else if (token_.is_keyword("where") && previous_.text != "." &&
+                 !previous_.is_keyword("as")) {
+        is_in_condition_ = true;
+        follows_key_list_ = false;
+      }
+    }
+  }
+
+  // Replaces or skips the literal. Returns false if the statement can have no template in scope_.
+  bool process_literal() {
+    const bool is_row_count = previous_.is_any_keyword({"limit", "offset"});
+    const bool is_in_scope =
+        scope_ == ExtractionScope::kAll || is_in_condition_ || (is_row_count && depth_ == 0);
+    if (is_in_scope && follows_key_list_ && !is_row_count) {
+      return false;
+    }
+    const bool should_replace = is_in_scope && is_replaceable();
+    const bool is_replaced = token_.kind == TokenKind::kString ? process_string(should_replace)
+                                                               : process_number(should_replace);
+    return !is_replaced || !is_indirection();
   }
 
   bool is_adjacent() const {
@@ -94,45 +128,45 @@ class LiteralExtractor {
   bool is_indirection() const { return token_.text == "." || token_.text == "["; }
 
   bool is_replaceable() const {
-    // After ORDER BY, GROUP BY or DISTINCT ON, a literal can be a column position or part of an
-    // expression that has to match the select list.
-    if (follows_key_list_ && !previous_.is_keyword("limit") && !previous_.is_keyword("offset")) {
-      return false;
-    }
     // The token is only the end of a literal such as B'01', U&'a' or .5.
-    return !is_adjacent() ||
-           (previous_.kind != TokenKind::kWord && previous_.text != "&" && previous_.text != ".");
+    const bool is_suffix = is_adjacent() && (previous_.kind == TokenKind::kWord ||
+                                             previous_.text == "&" || previous_.text == ".");
+    // The key after -> or ->> rarely varies, and has to match the expression of an index.
+    const bool is_json_key = previous_.text == ">" &&
+                             (previous_.text.data()[-1] == '-' || previous_.text.data()[-1] == '>');
+    return !is_suffix && !is_json_key && !is_in_type_modifier_;
   }
 
-  bool extract_string() {
-    std::optional<std::string> value = unquote_string(token_.text);
+  // Both advance past the literal, and return whether they have replaced it.
+  bool process_string(bool should_replace) {
+    std::optional<std::string> value = should_replace ? unquote_string(token_.text) : std::nullopt;
+    advance();
     if (!value) {
       return false;
     }
-    add_parameter(token_.text, *std::move(value), kInvalidOid);
-    advance();
+    add_parameter(previous_.text, *std::move(value), kInvalidOid);
     return true;
   }
 
-  bool extract_number() {
-    if (is_previous_qualified_ || can_end_type_name(previous_)) {
-      return false;
-    }
+  bool process_number(bool should_replace) {
+    should_replace &= !is_previous_qualified_ && !can_end_type_name(previous_);
     const bool is_first_argument = previous_.text == "(";
     const auto begin = token_.text.begin();
     std::optional<Oid> type = find_integer_type(token_.text);
     advance();
-    if (is_adjacent() && token_.text == ".") {
-      advance();
-      if (!is_adjacent() || token_.kind != TokenKind::kDigits) {
-        return false;
-      }
+    if (skip_adjacent_if(token_.text == ".")) {
       type = types::kNumeric;
-      advance();
+      should_replace &= skip_adjacent_if(token_.kind == TokenKind::kDigits);
     }
-    const bool has_exponent = is_adjacent() && token_.kind == TokenKind::kWord;
+    if (is_adjacent() && token_.kind == TokenKind::kWord) {
+      if (skip_adjacent_if(token_.is_keyword("e")) &&
+          skip_adjacent_if(token_.text == "-" || token_.text == "+")) {
+        skip_adjacent_if(token_.kind == TokenKind::kDigits);
+      }
+      return false;
+    }
     const bool is_extract_field = is_first_argument && token_.is_keyword("from");
-    if (!type || has_exponent || is_extract_field) {
+    if (!should_replace || !type || is_extract_field) {
       return false;
     }
     const std::string_view source(begin, previous_.text.end());
@@ -140,27 +174,80 @@ class LiteralExtractor {
     return true;
   }
 
+  bool skip_adjacent_if(bool is_match) {
+    if (!is_match || !is_adjacent()) {
+      return false;
+    }
+    advance();
+    return true;
+  }
+
   void add_parameter(std::string_view source, std::string value, Oid type) {
+    constexpr size_t kTypicalLiteralCount = 16;
+    if (result_.literals.empty()) {
+      result_.text.reserve(uncopied_text_.size() + 4 * kTypicalLiteralCount);
+      result_.literals.reserve(kTypicalLiteralCount);
+      result_.literal_types.reserve(kTypicalLiteralCount);
+    }
     result_.literals.push_back(std::move(value));
     result_.literal_types.push_back(type);
-    result_.text.append(uncopied_text_.begin(), source.begin());
-    result_.text.append(" $").append(std::to_string(result_.literals.size())).append(" ");
+    std::array<char, 24> name{' ', '$'};
+    char* name_end = std::to_chars(&name[2], &name.back(), result_.literals.size()).ptr;
+    *name_end++ = ' ';
+    result_.text.append(uncopied_text_.data(), source.data() - uncopied_text_.data());
+    result_.text.append(name.data(), name_end - name.data());
     uncopied_text_ = {source.end(), uncopied_text_.end()};
   }
 
   Lexer lexer_;
   std::string_view uncopied_text_;
+  const ExtractionScope scope_;
   Token previous_;
   bool is_previous_qualified_ = false;  // After a dot, a keyword is a name.
   Token token_;
+  int depth_ = 0;  // In parentheses.
   bool follows_key_list_ = false;
+  bool is_in_condition_ = false;
+  bool is_in_type_modifier_ = false;
   StatementTemplate result_;
 };
 
 }  // namespace
 
 std::optional<StatementTemplate> extract_literals(std::string_view text) {
-  return LiteralExtractor(text).extract_all();
+  LiteralExtractor extractor(text, ExtractionScope::kAll);
+  std::optional<StatementTemplate> result = extractor.extract_all();
+  if (!result && extractor.follows_key_list()) {
+    result = LiteralExtractor(text, ExtractionScope::kConditions).extract_all();
+  }
+  return result;
+}
+
+std::vector<std::string_view> split_statements(std::string_view text) {
+  std::vector<std::string_view> statements;
+  if (text.find_first_not_of(kWhitespace, std::min(text.find(';'), text.size()) + 1) ==
+      std::string_view::npos) {
+    return {};
+  }
+  for (size_t start = 0; (start = text.find_first_not_of(kWhitespace, start)) < text.size();) {
+    Lexer lexer(text.substr(start));
+    Token token = lexer.read_token();
+    if (!starts_plannable_statement(token) &&
+        !token.is_any_keyword({"begin", "start", "commit", "end", "rollback"})) {
+      return {};
+    }
+    while (token.kind != TokenKind::kEnd && token.text != ";") {
+      token = lexer.read_token();
+    }
+    const size_t end =
+        token.kind == TokenKind::kEnd ? text.size() : token.text.data() - text.data();
+    statements.push_back(text.substr(start, end - start));
+    start = end + 1;
+  }
+  if (statements.size() == 1) {
+    statements.clear();
+  }
+  return statements;
 }
 
 }  // namespace walshift::sql

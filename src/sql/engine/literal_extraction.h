@@ -16,9 +16,13 @@ struct StatementTemplate {
   std::vector<Oid> literal_types;     // 0 for a string, whose type depends on its context.
 };
 
-// Returns nullopt unless `text` is one SELECT, INSERT, UPDATE or DELETE with literals, and each of
-// them means the same as a parameter would. Where the grammar requires a literal, as in
-// numeric(10, 2), the result fails to parse or bind.
+// Replaces the literals that mean the same as a parameter would. Returns nullopt unless `text` is
+// one SELECT, INSERT, UPDATE or DELETE with such a literal. In the rare places where the grammar
+// requires a literal and this does not know it, the result fails to parse or bind.
 std::optional<StatementTemplate> extract_literals(std::string_view text);
+
+// Splits `text` at its semicolons if it has several statements, and each is of the kinds above or
+// begins or ends a transaction. Otherwise the result is empty. It does not check their syntax.
+std::vector<std::string_view> split_statements(std::string_view text);
 
 }  // namespace walshift::sql

@@ -1,5 +1,7 @@
 #include "sql/engine/plan_cache.h"
 
+#include <sched.h>
+
 #include <algorithm>
 
 namespace walshift::sql {
@@ -7,6 +9,8 @@ namespace {
 
 constexpr size_t kMaxTextCount = 1024;
 constexpr size_t kMaxPlansPerText = 256;
+constexpr size_t kMaxReplicatedPlansPerText = 8;
+constexpr size_t kMaxReplicatedTextCount = 256;
 
 auto find_variant(std::vector<PlanCache::Entry>& plans, std::span<const Oid> parameter_oids,
                   const std::vector<std::string>& search_path) {
@@ -32,23 +36,53 @@ PlanCache::Shard& PlanCache::get_shard(std::string_view text) {
   return shards_[std::hash<std::string_view>()(text) % shards_.size()];
 }
 
-PlanCache::Entry PlanCache::find_plan(std::string_view text, std::span<const Oid> parameter_oids,
-                                      const std::vector<std::string>& search_path) {
+PlanCache::Entry PlanCache::find_entry(std::string_view text, const auto& select_plan) {
+  Replica& replica = replicas_[static_cast<size_t>(::sched_getcpu()) % replicas_.size()];
+  const LockGuard replica_lock(replica.mutex);
+  if (const auto found = replica.plans_by_text.find(absl::string_view(text.data(), text.size()));
+      found != replica.plans_by_text.end()) {
+    return select_plan(found->second);
+  }
   Shard& shard = get_shard(text);
-  const std::lock_guard lock(shard.mutex);
+  const LockGuard lock(shard.mutex);
   TextPlans* entry = find_text_unlocked(shard, text);
   if (entry == nullptr) {
     return nullptr;
   }
-  const auto plan = find_variant(entry->plans, parameter_oids, search_path);
-  return plan == entry->plans.end() ? nullptr : *plan;
+  if (entry->plans.size() <= kMaxReplicatedPlansPerText &&
+      replica.plans_by_text.size() < kMaxReplicatedTextCount) {
+    std::vector<Entry> plans;
+    for (const Entry& plan : entry->plans) {
+      plans.emplace_back(std::make_shared<Entry>(plan), plan.get());
+    }
+    const absl::string_view key = plans.front()->get_statement().text;
+    replica.plans_by_text.emplace(key, std::move(plans));
+    replica.has_plans = true;
+  }
+  return select_plan(entry->plans);
+}
+
+void PlanCache::clear_replicas() {
+  for (Replica& replica : replicas_) {
+    if (replica.has_plans) {
+      decltype(replica.plans_by_text) old_plans;  // Destroyed outside the mutex.
+      const LockGuard lock(replica.mutex);
+      old_plans.swap(replica.plans_by_text);
+      replica.has_plans = false;
+    }
+  }
+}
+
+PlanCache::Entry PlanCache::find_plan(std::string_view text, std::span<const Oid> parameter_oids,
+                                      const std::vector<std::string>& search_path) {
+  return find_entry(text, [&](std::vector<Entry>& plans) {
+    const auto plan = find_variant(plans, parameter_oids, search_path);
+    return plan == plans.end() ? nullptr : *plan;
+  });
 }
 
 PlanCache::Entry PlanCache::find_any_plan(std::string_view text) {
-  Shard& shard = get_shard(text);
-  const std::lock_guard lock(shard.mutex);
-  const TextPlans* entry = find_text_unlocked(shard, text);
-  return entry == nullptr ? nullptr : entry->plans.back();
+  return find_entry(text, [](const std::vector<Entry>& plans) { return plans.back(); });
 }
 
 void PlanCache::add_plan(Entry plan) {
@@ -63,12 +97,13 @@ void PlanCache::add_plan(Entry plan) {
   while (text_count_ > kMaxTextCount || memory_size_ > get_capacity()) {
     evict_oldest_text();
   }
+  clear_replicas();
 }
 
 PlanCache::Entry PlanCache::insert_plan(Entry plan) {
   const std::string& text = plan->get_statement().text;
   Shard& shard = get_shard(text);
-  const std::lock_guard lock(shard.mutex);
+  const LockGuard lock(shard.mutex);
   if (find_text_unlocked(shard, text) == nullptr) {
     shard.entries.push_front({.text = text, .last_use = addition_count_});
     shard.entries_by_text.emplace(shard.entries.front().text, shard.entries.begin());
@@ -91,10 +126,10 @@ PlanCache::Entry PlanCache::insert_plan(Entry plan) {
 
 std::vector<PlanCache::Entry> PlanCache::evict_oldest_text() {
   Shard& shard = *std::ranges::min_element(shards_, {}, [](Shard& candidate) {
-    const std::lock_guard lock(candidate.mutex);
+    const LockGuard lock(candidate.mutex);
     return candidate.entries.empty() ? UINT64_MAX : candidate.entries.back().last_use;
   });
-  const std::lock_guard lock(shard.mutex);
+  const LockGuard lock(shard.mutex);
   if (shard.entries.empty()) {
     return {};
   }

@@ -1,13 +1,17 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <atomic>
 #include <list>
 #include <memory>
-#include <mutex>
 #include <unordered_map>
 
+#include "common/adaptive_mutex.h"
+#include "common/cache_line.h"
 #include "common/memory_budget.h"
+#include "common/mutex.h"
 #include "sql/engine/statement_plan.h"
 
 namespace walshift::sql {
@@ -39,20 +43,34 @@ class PlanCache {
   };
 
   struct Shard {
-    std::mutex mutex;
-    std::list<TextPlans> entries;  // Most recently used first.
-    std::unordered_map<std::string_view, std::list<TextPlans>::iterator> entries_by_text;
+    Mutex mutex;
+    std::list<TextPlans> entries GUARDED_BY(mutex);  // Most recently used first.
+    std::unordered_map<std::string_view, std::list<TextPlans>::iterator> entries_by_text
+        GUARDED_BY(mutex);
   };
+
+  // What one core has found since the last addition. Its pointers have their own reference counts,
+  // so a repeated lookup writes no memory that other cores use.
+  struct alignas(kCacheLineSize) Replica {
+    AdaptiveMutex mutex;
+    std::atomic<bool> has_plans = false;
+    absl::flat_hash_map<absl::string_view, std::vector<Entry>> plans_by_text GUARDED_BY(mutex);
+  };
+
+  // Returns what `select_plan` returns for the plans of `text`, or nullptr if there are none.
+  Entry find_entry(std::string_view text, const auto& select_plan);
+  void clear_replicas();
 
   Shard& get_shard(std::string_view text);
   // Marks the result as most recently used.
-  TextPlans* find_text_unlocked(Shard& shard, std::string_view text);
+  TextPlans* find_text_unlocked(Shard& shard, std::string_view text) REQUIRES(shard.mutex);
   // Both return what they have removed, so that it is destroyed outside the mutex.
   Entry insert_plan(Entry plan);
   std::vector<Entry> evict_oldest_text();
 
   std::array<Shard, 16> shards_;
-  alignas(64) std::atomic<uint64_t> addition_count_ = 0;
+  std::array<Replica, 64> replicas_;
+  std::atomic<uint64_t> addition_count_ = 0;
   std::atomic<size_t> text_count_ = 0;
   std::atomic<size_t> memory_size_ = 0;
 };

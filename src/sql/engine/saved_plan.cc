@@ -62,12 +62,19 @@ SavedPlan::SavedPlan(std::string_view description, TextStore& store,
 }
 
 std::string SavedPlan::describe_plan(const Plan& plan) {
+  return describe_source(plan, plan.get_statement().text, plan.get_parameter_types(),
+                         plan.get_literal_zone());
+}
+
+std::string SavedPlan::describe_source(const Plan& plan, std::string_view text,
+                                       std::span<const types::Type> parameter_types,
+                                       std::optional<types::TimeZone> literal_zone) {
   std::string bytes;
   ByteWriter writer(bytes);
   writer.write_fixed(compute_columns_checksum(plan));
-  writer.write_string(plan.get_literal_zone() ? plan.get_literal_zone()->get_internal_name() : "");
-  writer.write_string(plan.get_statement().text);
-  for (const types::Type& type : plan.get_parameter_types()) {
+  writer.write_string(literal_zone ? literal_zone->get_internal_name() : "");
+  writer.write_string(text);
+  for (const types::Type& type : parameter_types) {
     writer.write_varint(type.oid);
   }
   return bytes;

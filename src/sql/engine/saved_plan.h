@@ -23,6 +23,10 @@ class SavedPlan {
   // A description is what another node needs to make the plan. The constructor throws 08P01.
   SavedPlan(std::string_view description, TextStore& store, transaction::SpillDirectory& directory);
   static std::string describe_plan(const Plan& plan);
+  // For a statement with the result columns of `plan`.
+  static std::string describe_source(const Plan& plan, std::string_view text,
+                                     std::span<const types::Type> parameter_types,
+                                     std::optional<types::TimeZone> literal_zone);
   std::string read_description() const { return TextStore::read_text(*description_); }
 
   // Returns null unless the plan cache or a session still has the plan.

@@ -1,17 +1,29 @@
 #include "sql/engine/statement_plan.h"
 
+#include <absl/algorithm/container.h>
+
+#include <deque>
+
 #include "runtime/task.h"
 #include "sql/access/redaction.h"
+#include "sql/binder/statement_body.h"
 #include "sql/executor/modify.h"
-#include "sql/planner/planner.h"
+#include "sql/executor/stored_cursor.h"
+#include "sql/planner/reservation_planner.h"
 #include "sql/planner/rewriter.h"
+#include "sql/planner/usage.h"
 
 namespace walshift::sql {
 namespace {
 
 using transaction::LockMode;
 
-constexpr size_t kSizePerVariable = 32;
+constexpr size_t kSizePerVariable = 64;
+constexpr size_t kSizePerTable = 512;
+// A statement with larger expressions takes long to plan, and has large plans.
+constexpr size_t kMaxSmallExpressionSize = size_t{1} << 20;
+constexpr size_t kMaxVariantCount = 12;
+constexpr size_t kTypicalVariantCount = 3;
 
 std::string format_command_tag(std::string_view prefix, uint64_t row_count) {
   return std::string(prefix) + ' ' + std::to_string(row_count);
@@ -21,10 +33,8 @@ class QueryCursor final : public Cursor, public TableReader {
  public:
   struct Source {
     PlanPtr owner;
-    const Operator& root;
-    const Subplans& subplans;
-    size_t variable_count;
-    VariableRange outputs;
+    const PhysicalPlan& plan;
+    PlanVariants::Variant variant;  // Owns `plan` unless `owner` does.
     bool locks_rows;
     bool reads_tables;
     PlanStatistics* statistics;
@@ -37,9 +47,12 @@ class QueryCursor final : public Cursor, public TableReader {
         retention_(std::move(retention)),
         readers_(session.get_table_readers()),
         transaction_(session.get_transaction()),
-        view_(source_.reads_tables ? transaction_.prepare_read() : transaction_.get_view()),
-        execution_(session, source_.subplans, source_.variable_count, std::move(parameters)) {
+        view_(source_.reads_tables ? transaction_.get_visibility().prepare_read()
+                                   : transaction_.get_visibility().get_view()),
+        execution_(session, source_.plan.subplans, source_.plan.variable_count,
+                   std::move(parameters)) {
     execution_.set_statistics(source_.statistics);
+<<<<<<< HEAD
     rows_ = source_.root.open_stream(execution_);
     readers_.push_back(this);
   }
@@ -48,22 +61,33 @@ class QueryCursor final : public Cursor, public TableReader {
 
   bool is_reading_table(Oid table_oid) const override {
     return !is_at_end_ && static_cast<const StatementPlan&>(*source_.owner).uses_table(table_oid);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    rows_ = source_.root.open_stream(execution_);
+=======
+    rows_ = source_.plan.root.open_stream(execution_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   bool fetch_row() override {
     is_at_end_ = true;  // A cursor whose fetch throws never reads again.
     // Other statements of the transaction can run between two fetches.
-    const transaction::StatementView& view = transaction_.get_view();
+    const transaction::StatementView& view = transaction_.get_visibility().get_view();
     if (view.snapshot != view_.snapshot || view.write_count != view_.write_count ||
         view.dependency_lsn != view_.dependency_lsn) {
-      transaction_.restore_view(view_);
+      transaction_.get_visibility().restore_view(view_);
     }
     const bool has_row = rows_.advance();
     if (source_.locks_rows) {
+<<<<<<< HEAD
       transaction_.wait_for_dependencies();
       if (!has_row) {
         retention_ = nullptr;
       }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      transaction_.wait_for_dependencies();
+=======
+      transaction_.get_visibility().wait_for_dependencies();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
     row_count_ += has_row ? 1 : 0;
     is_at_end_ = !has_row;
@@ -74,7 +98,7 @@ class QueryCursor final : public Cursor, public TableReader {
     const Query& query = source_.query;
     if (query.from && query.from->kind == FromKind::kFunction && query.row_functions.empty()) {
       execution_.clear_variables(list_variables(query.from->variables));
-      execution_.clear_variables(list_variables(source_.outputs));
+      execution_.clear_variables(list_variables(source_.plan.outputs));
     }
   }
 
@@ -88,34 +112,51 @@ class QueryCursor final : public Cursor, public TableReader {
   transaction::Transaction& transaction_;
   transaction::StatementView view_;
   Execution execution_;
-  const std::span<const types::Value> row_ = execution_.get_variables(source_.outputs);
+  const std::span<const types::Value> row_ = execution_.get_variables(source_.plan.outputs);
   RowStream rows_;
   uint64_t row_count_ = 0;
   bool is_at_end_ = false;
 };
 
-// The result of an INSERT, UPDATE or DELETE, which has already run.
-class ReturningCursor final : public Cursor {
- public:
-  ReturningCursor(std::string command_tag, SpillQueue rows)
-      : command_tag_(std::move(command_tag)), rows_(std::move(rows)) {}
-
-  bool fetch_row() override {
-    const bool has_row = rows_.has_rows();
-    if (has_row) {
-      runtime::yield_if_due();
-      rows_.read_row().unpack_values(row_);
+// FOR UPDATE and FOR SHARE omit the rows that their statement has written. So this runs each WITH
+// query to its end that is defined before `write`, locks rows of its table and is read after it.
+void complete_locking_queries(const BoundStatement& statement, const CommonTable& write,
+                              Execution& execution) {
+  const auto& writes = statement.writing_tables;
+  const auto is_pending_write = [&](const CommonTable* table) {
+    return table->modification && (!table->is_referenced || std::ranges::find(writes, table) >=
+                                                                std::ranges::find(writes, &write));
+  };
+  absl::flat_hash_set<const CommonTable*> later_inputs;
+  const auto add_inputs = [&](const auto& body) { later_inputs.merge(Usage(body).common_tables); };
+  std::visit(add_inputs, statement.body);
+  for (const CommonTable* table : writes) {
+    if (table != &write && is_pending_write(table)) {
+      std::visit(add_inputs, table->modification->body);
     }
-    return has_row;
   }
-  std::span<const types::Value> get_row() const override { return row_; }
-  std::string get_command_tag() const override { return command_tag_; }
-
- private:
-  const std::string command_tag_;
-  SpillQueue rows_;
-  types::Row row_;
-};
+  const ModifyTarget* target = find_target(statement.body);
+  for (const auto& table :
+       target != nullptr ? target->common_tables : std::get<Query>(statement.body).common_tables) {
+    if (table.get() == &write) {
+      break;
+    }
+    if (table->modification || !later_inputs.contains(table.get())) {
+      continue;
+    }
+    if (const Usage usage(*table);
+        usage.row_locked_tables.contains(find_target(write.modification->body)->table->oid) &&
+        absl::c_none_of(usage.common_tables, is_pending_write)) {
+      FromItem item;
+      item.kind = FromKind::kCommonTable;
+      item.common_table = table.get();
+      item.variables = execution.get_subplans().common_tables.at(table.get()).outputs;
+      const CommonTableScan scan{&item};
+      for (RowStream rows = scan.open_stream(execution); rows.advance();) {
+      }
+    }
+  }
+}
 
 std::vector<ResultColumn> list_result_columns(std::span<const OutputColumn> outputs) {
   std::vector<ResultColumn> columns;
@@ -137,24 +178,39 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
       bound_(rewrite_statement(
           bind_statement(explain_ ? (*statement_.root)["query"] : *statement_.root, environment,
                          parameter_oids))) {
-  Planner planner(bound_);
-  std::visit([&](const auto& body) { plan_body(body, planner); }, bound_.body);
-  subplans_ = planner.plan_subplans();
-  variable_count_ = planner.get_variable_count();
+  target_ = find_target(bound_.body);
+  target_item_ = make_target_item(bound_.body);
+  const auto* query = std::get_if<Query>(&bound_.body);
+  result_columns_ =
+      list_result_columns(query != nullptr ? std::span(query->outputs).first(query->visible_count)
+                                           : target_->returning);
+  const Usage usage(bound_);
+  is_large_ = usage.expression_size > kMaxSmallExpressionSize;
+  const size_t table_count =
+      usage.table_items.size() + (target_item_.table ? 1 : 0) + bound_.writing_tables.size();
+  if (table_count <= (is_large_ ? 0 : 1) && !explain_) {
+    if (fixed_plan_ = make_physical_plan(nullptr); fixed_plan_->scans_tables) {
+      fixed_plan_ = nullptr;
+    }
+  }
 
-  required_privileges_ = list_required_privileges(bound_, planner.get_usage());
-  const auto& row_locked_tables = planner.get_usage().row_locked_tables;
+  required_privileges_ = list_required_privileges(bound_, usage);
+  const auto& row_locked_tables = usage.row_locked_tables;
   locks_rows_ = !row_locked_tables.empty();
   absl::flat_hash_set<Oid> seen_tables;
-  if (target_ != nullptr) {
-    try {
-      check_replica_identity(environment.catalog);
-    } catch (const Error&) {
-      lacks_replica_identity_ = true;
+  for (const StatementBody* body : list_bodies(bound_)) {
+    if (const ModifyTarget* target = find_target(*body)) {
+      seen_tables.insert(target->table->oid);
+      table_locks_.push_back({target->table->oid, LockMode::kRowExclusive});
     }
-    result_columns_ = list_result_columns(target_->returning);
-    seen_tables.insert(target_->table->oid);
-    table_locks_.push_back({target_->table->oid, LockMode::kRowExclusive});
+  }
+  try {
+    check_replica_identity(environment.catalog);
+  } catch (const Error&) {
+    lacks_replica_identity_ = true;
+  }
+  if (const auto* update = std::get_if<Update>(&bound_.body)) {
+    reservation_ = plan_reservation(*update);
   }
   for (const auto& table : bound_.tables) {
     if (seen_tables.insert(table->oid).second) {
@@ -169,49 +225,42 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
   if (explain_) {
     result_columns_ = {{"QUERY PLAN", explain_->is_json ? types::kJson : types::kText}};
   }
+  const size_t plan_size =
+      bound_.variable_types.size() * kSizePerVariable + table_count * kSizePerTable;
   // Vectors have spare capacity, and operators have lists of variables.
-  set_memory_size(2 * (sizeof(StatementPlan) + planner.get_usage().expression_size +
+  set_memory_size(2 * (sizeof(StatementPlan) + usage.expression_size +
                        result_columns_.size() * sizeof(ResultColumn)) +
-                  variable_count_ * kSizePerVariable);
+                  plan_size * (fixed_plan_ ? 1 : kTypicalVariantCount));
 }
 
-void StatementPlan::plan_body(const Query& query, Planner& planner) {
-  outputs_ = planner.allocate_variables(query.visible_count);
-  root_ = planner.plan_query(query, outputs_);
-  result_columns_ = list_result_columns(std::span(query.outputs).first(query.visible_count));
+PlanVariants::Variant StatementPlan::make_physical_plan(PlanInputs* inputs) const {
+  return plan_statement(bound_, target_item_.table ? &target_item_ : nullptr, inputs);
 }
 
-void StatementPlan::plan_body(const Insert& insert, Planner& planner) {
-  target_ = &insert.target;
-  if (insert.source) {
-    root_ = planner.plan_query(*insert.source, insert.source_row);
+PlanVariants::Variant StatementPlan::choose_variant(const types::Row& parameters,
+                                                    SessionContext& session) const {
+  if (fixed_plan_) {
+    return nullptr;
   }
-}
-
-template <typename UpdateOrDelete>
-void StatementPlan::plan_body(const UpdateOrDelete& body, Planner& planner) {
-  target_ = &body.target;
-  target_item_ = {.variables = target_->old_row,
-                  .table = target_->table,
-                  .locks_rows = true,
-                  .lock_mode = std::is_same_v<UpdateOrDelete, Delete>
-                                   ? transaction::RowLockMode::kUpdate
-                                   : transaction::RowLockMode::kNoKeyUpdate,
-                  .indexes = target_->indexes};
-  Planner::FromItems items{&target_item_};
-  if (body.from) {
-    items.push_back(&*body.from);
-  }
-  root_ = planner.plan_locking_scan(items, body.where);
+  PlanInputs inputs(parameters, session);
+  return variants_.choose_plan(inputs, is_large_ ? 1 : kMaxVariantCount, [&] {
+    PlanVariants::Variant plan;
+    const auto make_plan = [&] { plan = make_physical_plan(&inputs); };
+    is_large_ ? runtime::run_blocking(make_plan) : make_plan();
+    return plan;
+  });
 }
 
 void StatementPlan::check_replica_identity(const catalog::Catalog& catalog) const {
-  const auto* insert = std::get_if<Insert>(&bound_.body);
-  if (std::holds_alternative<Delete>(bound_.body)) {
-    catalog::check_replica_identity(catalog, *target_->table, catalog::RowOperation::kDelete);
-  } else if (insert == nullptr ||
-             (insert->on_conflict && !insert->on_conflict->assignments.empty())) {
-    catalog::check_replica_identity(catalog, *target_->table, catalog::RowOperation::kUpdate);
+  using enum catalog::RowOperation;
+  for (const StatementBody* body : list_bodies(bound_)) {
+    const auto* insert = std::get_if<Insert>(body);
+    if (const ModifyTarget* target = find_target(*body);
+        target != nullptr &&
+        (insert == nullptr || (insert->on_conflict && !insert->on_conflict->assignments.empty()))) {
+      catalog::check_replica_identity(catalog, *target->table,
+                                      std::holds_alternative<Delete>(*body) ? kDelete : kUpdate);
+    }
   }
 }
 
@@ -236,7 +285,7 @@ bool StatementPlan::uses_table(Oid table_oid) const {
 
 void StatementPlan::lock_tables(transaction::Transaction& transaction) const {
   for (const auto& [table_oid, mode] : table_locks_) {
-    transaction.lock_table(table_oid, mode);
+    transaction.get_object_locker().lock_table(table_oid, mode);
   }
 }
 
@@ -260,11 +309,21 @@ std::unique_ptr<Cursor> StatementPlan::open_cursor(
     // The publication can have been dropped since the snapshot.
     check_replica_identity(*session.get_transaction().get_newest_catalog());
   }
+<<<<<<< HEAD
   return explain_
              ? explain_body(self, std::move(parameters), session)
              : execute_body(self, std::move(parameters), session, nullptr, std::move(retention));
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  return explain_ ? explain_body(self, std::move(parameters), session)
+                  : execute_body(self, std::move(parameters), session, nullptr);
+=======
+  PlanVariants::Variant variant = choose_variant(parameters, session);
+  return explain_ ? explain_body(self, variant, std::move(parameters), session)
+                  : execute_body(self, std::move(variant), std::move(parameters), session, nullptr);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
+<<<<<<< HEAD
 std::unique_ptr<Cursor> StatementPlan::execute_body(
     const PlanPtr& self, types::Row parameters, SessionContext& session, PlanStatistics* statistics,
     transaction::KeyUpdateRetention retention) const {
@@ -280,55 +339,147 @@ std::unique_ptr<Cursor> StatementPlan::execute_body(
       }
     };
     std::unique_ptr<Cursor> result;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+std::unique_ptr<Cursor> StatementPlan::execute_body(const PlanPtr& self, types::Row parameters,
+                                                    SessionContext& session,
+                                                    PlanStatistics* statistics) const {
+  if (target_ != nullptr) {
+=======
+std::unique_ptr<Cursor> StatementPlan::execute_body(const PlanPtr& self,
+                                                    PlanVariants::Variant variant,
+                                                    types::Row parameters, SessionContext& session,
+                                                    PlanStatistics* statistics) const {
+  const PhysicalPlan& plan = variant ? *variant : *fixed_plan_;
+  if (target_ != nullptr || !bound_.writing_tables.empty()) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     try {
-      Execution execution(session, subplans_, variable_count_, std::move(parameters));
+      Execution execution(session, plan.subplans, plan.variable_count, std::move(parameters));
       execution.set_statistics(statistics);
+<<<<<<< HEAD
       result = modify_table(execution);
     } catch (const Error& error) {
       if (!error.is_fatal()) {
         recheck_privileges();
       }
       throw redact_row_values(error, target_->table->oid, session);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      return modify_table(execution);
+    } catch (const Error& error) {
+      throw redact_row_values(error, target_->table->oid, session);
+=======
+      return bound_.writing_tables.empty() ? modify_table(plan.root, execution)
+                                           : execute_all_bodies(plan, execution);
+    } catch (Error& error) {
+      for (const StatementBody* body : list_bodies(bound_)) {
+        if (const ModifyTarget* target = find_target(*body)) {
+          error = redact_row_values(error, target->table->oid, session);
+        }
+      }
+      throw;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
     recheck_privileges();
     return result;
   }
   return std::make_unique<QueryCursor>(
+<<<<<<< HEAD
       QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,
                           !table_locks_.empty(), statistics, std::get<Query>(bound_.body)},
       std::move(parameters), session, std::move(retention));
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,
+                          !table_locks_.empty(), statistics, std::get<Query>(bound_.body)},
+      std::move(parameters), session);
+=======
+      QueryCursor::Source{self, plan, std::move(variant), locks_rows_, !table_locks_.empty(),
+                          statistics, std::get<Query>(bound_.body)},
+      std::move(parameters), session);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
-std::unique_ptr<Cursor> StatementPlan::modify_table(Execution& execution) const {
+std::unique_ptr<Cursor> StatementPlan::modify_table(const Operator& root,
+                                                    Execution& execution) const {
   TableWriter writer(*target_, execution);
   const auto* insert = std::get_if<Insert>(&bound_.body);
+  writer.execute_body(bound_.body, root, reservation_.get());
   if (insert != nullptr) {
-    writer.execute_insert(*insert, root_);
-  } else if (const auto* update = std::get_if<Update>(&bound_.body)) {
-    writer.execute_update(*update, root_);
-  } else {
-    writer.execute_delete(root_);
+    // The other rows of a RowTemplate.
+    const std::span<types::Value> parameters = execution.get_parameters();
+    const size_t count = bound_.parameter_types.size();
+    for (size_t offset = count; offset < parameters.size(); offset += count) {
+      std::ranges::move(parameters.subspan(offset, count), parameters.begin());
+      writer.execute_insert(*insert, root);
+    }
   }
   writer.finish_statement();
   // A plain INSERT returns only its own values, so it need not wait for unconfirmed commits.
   // A locking subquery can copy their values into keys, which later row counts would reveal.
   if (locks_rows_ || (returns_rows() && (insert == nullptr || insert->on_conflict))) {
-    execution.get_transaction().wait_for_dependencies();
+    execution.get_transaction().get_visibility().wait_for_dependencies();
   }
-  return std::make_unique<ReturningCursor>(
-      format_command_tag(insert != nullptr ? "INSERT 0" : get_command_name(),
-                         writer.get_row_count()),
-      writer.take_returned_rows());
+  return make_result(writer.get_row_count(), writer.take_returned_rows());
+}
+
+// No body starts before the previous one has ended, so a locked row cannot change before it is
+// written. All share one view, and so see none of the statement's writes. See
+// journal/application-frameworks.md.
+std::unique_ptr<Cursor> StatementPlan::execute_all_bodies(const PhysicalPlan& plan,
+                                                          Execution& execution) const {
+  transaction::Visibility& visibility = execution.get_transaction().get_visibility();
+  visibility.prepare_read();
+  std::deque<TableWriter> writers;
+  const auto execute_write = [&](const StatementBody& body, const Operator& source) {
+    writers.emplace_back(*find_target(body), execution).execute_body(body, source);
+    return writers.back().take_returned_rows();
+  };
+  const auto execute_table = [&](const CommonTable* table) {
+    return execute_write(table->modification->body, plan.subplans.common_tables.at(table).root);
+  };
+  std::deque<const CommonTable*> unreferenced_tables;  // In PostgreSQL's order, the reverse.
+  for (const CommonTable* table : bound_.writing_tables) {
+    if (table->is_referenced) {
+      if (locks_rows_) {
+        runtime::yield_if_due();
+        complete_locking_queries(bound_, *table, execution);
+      }
+      store_returned_rows(*table, execute_table(table), execution);
+    } else {
+      unreferenced_tables.push_front(table);
+    }
+  }
+  SpillQueue rows;
+  uint64_t row_count = 0;
+  if (target_ != nullptr) {
+    rows = execute_write(bound_.body, plan.root);
+    row_count = writers.back().get_row_count();
+  } else {
+    for (RowStream stream = plan.root.open_stream(execution); stream.advance(); ++row_count) {
+      rows.add_values(execution.get_variables(plan.outputs), execution);
+    }
+  }
+  std::ranges::for_each(unreferenced_tables, execute_table);
+  std::ranges::for_each(writers, &TableWriter::finish_statement);
+  visibility.wait_for_dependencies();
+  return make_result(row_count, std::move(rows));
+}
+
+std::unique_ptr<Cursor> StatementPlan::make_result(uint64_t row_count, SpillQueue rows) const {
+  const bool is_insert = std::holds_alternative<Insert>(bound_.body);
+  return std::make_unique<StoredCursor>(format_command_tag(is_insert            ? "INSERT 0"
+                                                           : target_ != nullptr ? get_command_name()
+                                                                                : "SELECT",
+                                                           row_count),
+                                        std::move(rows));
 }
 
 uint64_t StatementPlan::insert_rows(const Engine::ParameterReader& read_parameters,
                                     SessionContext& session) const {
   check_privileges(session);
-  Execution execution(session, subplans_, variable_count_,
+  Execution execution(session, fixed_plan_->subplans, fixed_plan_->variable_count,
                       types::Row(bound_.parameter_types.size()));
   TableWriter writer(*target_, execution);
   while (read_parameters(execution.get_parameters())) {
-    writer.execute_insert(std::get<Insert>(bound_.body), root_);
+    writer.execute_insert(std::get<Insert>(bound_.body), fixed_plan_->root);
   }
   writer.finish_statement();
   return writer.get_row_count();

@@ -6,8 +6,8 @@
 
 #include "sql/binder/binder.h"
 #include "sql/engine/engine.h"
+#include "sql/engine/plan_variants.h"
 #include "sql/engine/statement_privileges.h"
-#include "sql/executor/subquery.h"
 #include "sql/explain/plan_node.h"
 #include "transaction/transaction.h"
 
@@ -17,10 +17,10 @@ class Transaction;
 
 namespace walshift::sql {
 
-class Planner;
+struct ReservationPlan;
 
 // The plan of a SELECT, INSERT, UPDATE or DELETE, or of its EXPLAIN, for one catalog and search
-// path. Immutable.
+// path. Thread-safe.
 class StatementPlan final : public Plan {
  public:
   StatementPlan(Statement statement, std::span<const Oid> parameter_oids,
@@ -43,9 +43,14 @@ class StatementPlan final : public Plan {
   bool needs_literals() const { return bound_.needs_literals; }
   std::optional<types::TimeZone> get_literal_zone() const override { return bound_.literal_zone; }
 
+  bool is_valid_in(types::DatetimeStyle style) const {
+    return bound_.literal_style.value_or(style) == style;
+  }
+
   // True if the statement writes or locks rows.
   bool needs_write_access() const {
-    return (target_ != nullptr || locks_rows_) && (!explain_ || explain_->analyzes);
+    return (target_ != nullptr || locks_rows_ || !bound_.writing_tables.empty()) &&
+           (!explain_ || explain_->analyzes);
   }
   // Returns the command as error messages name it, such as "SELECT FOR UPDATE".
   std::string_view get_command_name() const;
@@ -76,12 +81,12 @@ class StatementPlan final : public Plan {
     transaction::LockMode mode;
   };
 
-  void plan_body(const Query& query, Planner& planner);
-  void plan_body(const Insert& insert, Planner& planner);
-  template <typename UpdateOrDelete>
-  void plan_body(const UpdateOrDelete& body, Planner& planner);
+  PlanVariants::Variant make_physical_plan(PlanInputs* inputs) const;
+  // Returns null if there is a fixed plan.
+  PlanVariants::Variant choose_variant(const types::Row& parameters, SessionContext& session) const;
   void check_privileges(SessionContext& session) const;
   void check_replica_identity(const catalog::Catalog& catalog) const;
+<<<<<<< HEAD
   std::unique_ptr<Cursor> execute_body(const PlanPtr& self, types::Row parameters,
                                        SessionContext& session, PlanStatistics* statistics,
                                        transaction::KeyUpdateRetention retention = nullptr) const;
@@ -89,6 +94,23 @@ class StatementPlan final : public Plan {
   std::unique_ptr<Cursor> explain_body(const PlanPtr& self, types::Row parameters,
                                        SessionContext& session) const;
   PlanNode describe_modification(Explainer& explainer) const;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::unique_ptr<Cursor> execute_body(const PlanPtr& self, types::Row parameters,
+                                       SessionContext& session, PlanStatistics* statistics) const;
+  std::unique_ptr<Cursor> modify_table(Execution& execution) const;
+  std::unique_ptr<Cursor> explain_body(const PlanPtr& self, types::Row parameters,
+                                       SessionContext& session) const;
+  PlanNode describe_modification(Explainer& explainer) const;
+=======
+  std::unique_ptr<Cursor> execute_body(const PlanPtr& self, PlanVariants::Variant variant,
+                                       types::Row parameters, SessionContext& session,
+                                       PlanStatistics* statistics) const;
+  std::unique_ptr<Cursor> modify_table(const Operator& root, Execution& execution) const;
+  std::unique_ptr<Cursor> execute_all_bodies(const PhysicalPlan& plan, Execution& execution) const;
+  std::unique_ptr<Cursor> make_result(uint64_t row_count, SpillQueue rows) const;
+  std::unique_ptr<Cursor> explain_body(const PlanPtr& self, const PlanVariants::Variant& variant,
+                                       types::Row parameters, SessionContext& session) const;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   const Statement statement_;
   const std::vector<Oid> declared_oids_;
@@ -98,15 +120,30 @@ class StatementPlan final : public Plan {
   const BoundStatement bound_;
 
   const ModifyTarget* target_ = nullptr;  // Null for SELECT.
+<<<<<<< HEAD
   FromItem target_item_;                  // The target of UPDATE or DELETE as an input of root_.
   Operator root_;                         // Empty for INSERT ... VALUES.
   VariableRange outputs_;                 // The result row of SELECT.
   Subplans subplans_;
   size_t variable_count_ = 0;
   bool has_source_tables_ = false;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  FromItem target_item_;                  // The target of UPDATE or DELETE as an input of root_.
+  Operator root_;                         // Empty for INSERT ... VALUES.
+  VariableRange outputs_;                 // The result row of SELECT.
+  Subplans subplans_;
+  size_t variable_count_ = 0;
+=======
+  FromItem target_item_;                  // The target of UPDATE or DELETE as an input of the plan.
+  // Set if neither statistics nor parameters can change the plan, as for a lookup by a unique key.
+  std::shared_ptr<const PhysicalPlan> fixed_plan_;
+  mutable PlanVariants variants_;
+  bool is_large_ = false;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   bool lacks_replica_identity_ = false;
   bool locks_rows_ = false;  // The statement has a locking clause.
   std::vector<TableLock> table_locks_;
+  std::shared_ptr<const ReservationPlan> reservation_;  // Null unless an UPDATE can reserve rows.
   std::vector<RequiredPrivilege> required_privileges_;
   std::vector<ResultColumn> result_columns_;
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sql/binder/statement_body.h"
 #include "sql/planner/usage.h"
 
 namespace walshift::sql {
@@ -27,25 +28,34 @@ std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& st
   const auto add_target = [&](const ModifyTarget& target, Privileges privilege, bool is_read) {
     // Each reference to a table has its own entry, so any other reference still needs SELECT.
     if (!is_read) {
+<<<<<<< HEAD
       required.erase(std::ranges::find_if(required, [&](const RequiredPrivilege& each) {
         return each.table_oid == target.table->oid && each.view_oid == kInvalidOid;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      required.erase(std::ranges::find(required, target.table->oid, &RequiredPrivilege::table_oid));
+=======
+      required.erase(std::ranges::find_if(required, [&](const RequiredPrivilege& entry) {
+        return entry.table_oid == target.table->oid && entry.view_oid == kInvalidOid;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       }));
     }
     required.push_back({target.table->oid, privilege});
   };
-  if (const auto* insert = std::get_if<Insert>(&statement.body)) {
-    const std::optional<OnConflict>& on_conflict = insert->on_conflict;
-    add_target(insert->target, privilege::kInsert,
-               reads_target(insert->target) || (on_conflict && on_conflict->has_target));
-    if (on_conflict && !on_conflict->assignments.empty()) {
-      required.push_back({insert->target.table->oid, privilege::kUpdate});
+  for (const StatementBody* body : list_bodies(statement)) {
+    if (const auto* insert = std::get_if<Insert>(body)) {
+      const std::optional<OnConflict>& on_conflict = insert->on_conflict;
+      add_target(insert->target, privilege::kInsert,
+                 reads_target(insert->target) || (on_conflict && on_conflict->has_target));
+      if (on_conflict && !on_conflict->assignments.empty()) {
+        required.push_back({insert->target.table->oid, privilege::kUpdate});
+      }
+    } else if (const auto* update = std::get_if<Update>(body)) {
+      add_target(update->target, privilege::kUpdate,
+                 reads_target(update->target, update->where, update->assignments));
+    } else if (const auto* deletion = std::get_if<Delete>(body)) {
+      add_target(deletion->target, privilege::kDelete,
+                 reads_target(deletion->target, deletion->where));
     }
-  } else if (const auto* update = std::get_if<Update>(&statement.body)) {
-    add_target(update->target, privilege::kUpdate,
-               reads_target(update->target, update->where, update->assignments));
-  } else if (const auto* deletion = std::get_if<Delete>(&statement.body)) {
-    add_target(deletion->target, privilege::kDelete,
-               reads_target(deletion->target, deletion->where));
   }
   for (const Oid oid : statement.named_sequence_oids) {
     required.push_back({oid, privilege::kNone});

@@ -6,6 +6,7 @@
 
 #include "common/crypto.h"
 #include "common/memory_budget.h"
+#include "common/mutex.h"
 #include "runtime/task.h"
 #include "transaction/spill_directory.h"
 
@@ -21,7 +22,7 @@ class TextStore::ExtentFile {
   File& get_file() { return file_; }
 
   uint64_t allocate_extent(size_t size) {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     std::vector<uint64_t>& offsets = free_offsets_[std::bit_ceil(size)];
     if (offsets.empty()) {
       return std::exchange(end_offset_, end_offset_ + std::bit_ceil(size));
@@ -32,16 +33,16 @@ class TextStore::ExtentFile {
   }
 
   void free_extent(uint64_t offset, size_t size) {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     free_offsets_[std::bit_ceil(size)].push_back(offset);
   }
 
  private:
   transaction::SpillDirectory& directory_;
   File file_;
-  std::mutex mutex_;
-  std::map<size_t, std::vector<uint64_t>> free_offsets_;  // By extent size.
-  uint64_t end_offset_ = 0;
+  Mutex mutex_;
+  std::map<size_t, std::vector<uint64_t>> free_offsets_ GUARDED_BY(mutex_);  // By extent size.
+  uint64_t end_offset_ GUARDED_BY(mutex_) = 0;
 };
 
 class TextStore::Entry {
@@ -53,7 +54,7 @@ class TextStore::Entry {
     if (file_) {
       file_->free_extent(offset_, size_);
     }
-    const std::lock_guard lock(store_.mutex_);
+    const LockGuard lock(store_.mutex_);
     store_.memory_size_ -= is_in_memory_ ? size_ : 0;
     // Another session may have added the text again.
     if (store_.entries_by_digest_[digest_].expired()) {
@@ -76,7 +77,7 @@ class TextStore::Entry {
 TextStore::EntryPtr TextStore::add_text(std::string_view text,
                                         transaction::SpillDirectory& directory) {
   const std::string digest = compute_sha256(text);
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   if (EntryPtr entry = entries_by_digest_[digest].lock()) {
     return entry;
   }
@@ -89,7 +90,7 @@ TextStore::EntryPtr TextStore::add_text(std::string_view text,
   } else {
     runtime::run_blocking([&] { write_to_file(text, *entry, directory); });
   }
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   entries_by_digest_[digest] = entry;
   return entry;
 }
@@ -97,7 +98,7 @@ TextStore::EntryPtr TextStore::add_text(std::string_view text,
 void TextStore::write_to_file(std::string_view text, Entry& entry,
                               transaction::SpillDirectory& directory) {
   directory.check_disk_space(text.size());
-  std::unique_lock lock(file_mutex_);
+  UniqueLock lock(file_mutex_);
   std::shared_ptr<ExtentFile> file = file_.lock();
   if (!file) {
     file_ = file = std::make_shared<ExtentFile>(directory);

@@ -3,9 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <memory>
-#include <mutex>
 #include <string>
 #include <string_view>
+
+#include "common/mutex.h"
 
 namespace walshift::transaction {
 class SpillDirectory;
@@ -30,12 +31,13 @@ class TextStore {
 
   void write_to_file(std::string_view text, Entry& entry, transaction::SpillDirectory& directory);
 
-  std::mutex mutex_;
-  absl::flat_hash_map<std::string, std::weak_ptr<const Entry>> entries_by_digest_;
-  size_t memory_size_ = 0;
+  Mutex mutex_;
+  absl::flat_hash_map<std::string, std::weak_ptr<const Entry>> entries_by_digest_
+      GUARDED_BY(mutex_);
+  size_t memory_size_ GUARDED_BY(mutex_) = 0;
 
-  std::mutex file_mutex_;  // Held while the file is created.
-  std::weak_ptr<ExtentFile> file_;
+  Mutex file_mutex_;  // Held while the file is created.
+  std::weak_ptr<ExtentFile> file_ GUARDED_BY(file_mutex_);
 };
 
 }  // namespace walshift::sql

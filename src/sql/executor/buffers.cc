@@ -22,25 +22,29 @@ bool can_overdraw(size_t statement_size) {
          get_reserved_work_memory() < get_work_memory_limit() / 4 * 5;
 }
 
-size_t estimate_size(std::span<const types::Value> values) {
+}  // namespace
+
+size_t estimate_row_size(std::span<const types::Value> values) {
   constexpr size_t kAllocationOverhead = 24;
   size_t size = values.size_bytes();
   for (const types::Value& value : values) {
-    if (value.get_kind() == types::Value::Kind::kBytes) {
+    if (value.is_external()) [[unlikely]] {
+      // Its contents can be read while the row is buffered. An array element has at least 2 bytes.
+      const bool is_array = value.get_kind() == types::Value::Kind::kArray;
+      size += value.get_shared_size() * (is_array ? sizeof(value) / 2 : 1);
+    } else if (value.get_kind() == types::Value::Kind::kBytes) {
       const size_t byte_count = value.get_bytes().size();
       size += byte_count < sizeof(value) ? 0 : kAllocationOverhead + byte_count;
     } else if (value.get_kind() == types::Value::Kind::kArray) {
-      size +=
-          kAllocationOverhead + sizeof(types::Array) + estimate_size(value.get_array().elements);
+      size += kAllocationOverhead + sizeof(types::Array) +
+              estimate_row_size(value.get_array().elements);
     } else if (value.get_kind() == types::Value::Kind::kRecord) {
-      size +=
-          kAllocationOverhead + sizeof(types::Record) + estimate_size(value.get_record().fields);
+      size += kAllocationOverhead + sizeof(types::Record) +
+              estimate_row_size(value.get_record().fields);
     }
   }
   return size;
 }
-
-}  // namespace
 
 bool OperatorMemory::is_scarce() const {
   return total_.get_size() > get_statement_memory_limit() / 2 ||
@@ -65,12 +69,12 @@ void OperatorMemory::force_add_bytes(size_t size) {
   size_ += size;
 }
 
-void OperatorMemory::add_bytes(size_t size) {
+bool OperatorMemory::add_bytes_or_wait(size_t size) {
   if (try_add_bytes(size)) [[likely]] {
-    return;
+    return true;
   }
   if (total_.get_size() + size > get_small_statement_limit()) {
-    throw_out_of_memory(size);
+    return false;
   }
   // A worker must not wait for its leader.
   if (execution_.get_leader() == nullptr) {
@@ -79,24 +83,26 @@ void OperatorMemory::add_bytes(size_t size) {
     });
   }
   force_add_bytes(size);
+  return true;
 }
 
-void OperatorMemory::check_limit() const {
-  if (total_.get_size() > get_statement_memory_limit()) {
-    throw_out_of_memory(0);
+void OperatorMemory::add_spillable_bytes(size_t size) {
+  if (!add_bytes_or_wait(size)) {
+    force_add_bytes(size);
   }
 }
 
-void OperatorMemory::throw_out_of_memory(size_t size) const {
-  throw Error(sql_state::kOutOfMemory, "out of memory for {}", purpose_)
+void OperatorMemory::add_bytes(size_t size, std::string_view purpose) {
+  if (add_bytes_or_wait(size)) [[likely]] {
+    return;
+  }
+  throw Error(sql_state::kOutOfMemory, "out of memory for {}", purpose)
       .with_detail(fmt::format("The statement needs {} bytes and may use {}. The node has "
                                "reserved {} of {} bytes of work memory.",
                                total_.get_size() + size, get_statement_memory_limit(),
                                get_reserved_work_memory(), get_work_memory_limit()))
-      .with_hint("Group or join fewer rows, add an index, or increase \"memory_budget\".");
+      .with_hint("Collect fewer rows in one value, or increase \"memory_budget\".");
 }
-
-void OperatorMemory::add_row(std::span<const types::Value> row) { add_bytes(estimate_size(row)); }
 
 std::string_view ByteArena::copy_bytes(std::string_view bytes) {
   constexpr size_t kMinBlockSize = 64;
@@ -112,9 +118,9 @@ std::string_view ByteArena::copy_bytes(std::string_view bytes) {
 }
 
 void RowBuffer::add_row(std::span<const types::Value> row) {
-  memory_.add_row(row);
+  memory_.add_spillable_bytes(estimate_row_size(row));
   if (row_count_ % kBlockRowCount == 0) {
-    memory_.add_bytes(sizeof(types::Row));
+    memory_.add_spillable_bytes(sizeof(types::Row));
     blocks_.emplace_back().reserve(row_count_ == 0 ? 0 : kBlockRowCount * row.size());
   }
   blocks_.back().insert(blocks_.back().end(), row.begin(), row.end());

@@ -2,27 +2,33 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <variant>
-
 #include "common/checksum.h"
 #include "sql/executor/execution.h"
 
-// The containers of operators, which charge the node's memory budget. Not thread-safe.
+// The containers of operators, which charge the node's memory budget. Their owners limit their
+// growth with exceeds_memory_share. Not thread-safe.
 namespace walshift::sql {
 
 // Returns how much one execution may buffer. The rest of the work memory is for other sessions.
 inline size_t get_statement_memory_limit() { return get_work_memory_limit() / 4 * 3; }
 
+// True if an operator that holds `size` bytes should spill instead of growing: it has more than it
+// leaves to the statement's other operators, or to the node's other sessions.
+inline bool exceeds_memory_share(size_t size, const Execution& execution) {
+  // Less would need too many passes.
+  constexpr size_t kMinShare = size_t{512} << 10;
+  return size > kMinShare && (size + execution.get_memory_size() > get_statement_memory_limit() ||
+                              size + get_reserved_work_memory() > get_work_memory_limit());
+}
+
+size_t estimate_row_size(std::span<const types::Value> values);
+
 // One operator's part of its execution's memory, which is released when this object is destroyed.
 class OperatorMemory {
  public:
-  // `purpose` is a literal that completes "out of memory for ...".
-  OperatorMemory(Execution& execution, const char* purpose)
-      : execution_(execution), purpose_(purpose) {}
+  explicit OperatorMemory(Execution& execution) : execution_(execution) {}
   OperatorMemory(OperatorMemory&& other) noexcept
-      : execution_(other.execution_),
-        purpose_(other.purpose_),
-        size_(std::exchange(other.size_, 0)) {}
+      : execution_(other.execution_), size_(std::exchange(other.size_, 0)) {}
   ~OperatorMemory() { release_all(); }
 
   size_t get_size() const { return size_; }
@@ -33,20 +39,19 @@ class OperatorMemory {
   [[nodiscard]] bool try_add_bytes(size_t size);
   // For a bounded amount that an operator needs in order to spill.
   void force_add_bytes(size_t size);
-  // Where try_add_bytes returns false, these wait if the statement is small, or else throw 53200.
-  void add_bytes(size_t size);
-  void add_row(std::span<const types::Value> row);
-  // Throws 53200 if force_add_bytes has taken the statement past its limit.
-  void check_limit() const;
+  // Where try_add_bytes returns false, this waits if the statement is small, or else throws 53200.
+  // `purpose` completes "out of memory for ...".
+  void add_bytes(size_t size, std::string_view purpose);
+  // Like add_bytes, but never throws 53200 for the size. The caller obeys exceeds_memory_share.
+  void add_spillable_bytes(size_t size);
 
   void release_all() { total_.release_bytes(std::exchange(size_, 0)); }
 
  private:
-  [[noreturn]] void throw_out_of_memory(size_t size) const;
+  bool add_bytes_or_wait(size_t size);
 
   Execution& execution_;
   MemoryReservation& total_ = execution_.memory_;
-  const char* purpose_;
   size_t size_ = 0;
 };
 
@@ -62,7 +67,7 @@ class ByteArena {
 // Rows of one width in memory.
 class RowBuffer {
  public:
-  RowBuffer(Execution& execution, const char* purpose) : memory_(execution, purpose) {}
+  explicit RowBuffer(Execution& execution) : memory_(execution) {}
 
   void add_row(std::span<const types::Value> row);
   size_t size() const { return row_count_; }
@@ -87,7 +92,7 @@ class RowBuffer {
 template <typename T>
 class KeyMap {
  public:
-  explicit KeyMap(Execution& execution) : memory_(execution, "a hash table") {}
+  explicit KeyMap(Execution& execution) : memory_(execution) {}
 
   // Returns the entry for `key`, valid until the next insertion, and whether it is new.
   std::pair<T&, bool> insert_key(std::string_view key) {
@@ -96,7 +101,7 @@ class KeyMap {
       return {entry->second, false};
     }
     // A growing table has its old and its new slots at once.
-    memory_.add_bytes(3 * sizeof(std::pair<HashedKey, T>) + hashed_key.bytes.size());
+    memory_.add_spillable_bytes(3 * sizeof(std::pair<HashedKey, T>) + hashed_key.bytes.size());
     if (!hashed_key.bytes.empty()) {
       hashed_key.bytes = keys_.copy_bytes(key);
     }
@@ -138,7 +143,5 @@ class KeyMap {
   ByteArena keys_;
   absl::flat_hash_map<HashedKey, T, KeyHash> entries_;
 };
-
-using KeySet = KeyMap<std::monostate>;
 
 }  // namespace walshift::sql

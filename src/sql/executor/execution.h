@@ -19,6 +19,7 @@ class SpillFile;
 namespace walshift::sql {
 
 class ParallelScan;
+class UpdateReserver;
 struct Subplans;
 
 // The mutable state of one execution of a plan. Not thread-safe. It must outlive its streams, and
@@ -72,6 +73,10 @@ class Execution {
   // The row that a locking operator produced last.
   std::optional<transaction::LockedRow>& get_locked_row() { return locked_row_; }
 
+  // Set during an UPDATE that can reserve its rows. The locking operators try it first.
+  UpdateReserver* get_reserver() const { return reserver_; }
+  void set_reserver(UpdateReserver* reserver) { reserver_ = reserver; }
+
   // Returns the state kept for `key`, the address of a part of the plan. The first call creates it
   // with `create_state`, which returns it by value.
   template <typename CreateState>
@@ -101,6 +106,7 @@ class Execution {
   types::Row frame_;
   types::Row parameters_;
   std::optional<transaction::LockedRow> locked_row_;
+  UpdateReserver* reserver_ = nullptr;
   PlanStatistics* statistics_ = nullptr;
   const Execution* leader_ = nullptr;
   ParallelScan* parallel_scan_ = nullptr;

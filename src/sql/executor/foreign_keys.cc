@@ -16,6 +16,7 @@
 #include "sql/executor/subquery.h"
 #include "sql/parser/parser.h"
 #include "transaction/conflict_errors.h"
+#include "transaction/database.h"
 #include "types/compare.h"
 #include "types/identifier.h"
 #include "types/row_codec.h"
@@ -351,7 +352,7 @@ class Enforcer {
   }
 
   catalog::TablePtr open_table(Oid oid, LockMode mode = LockMode::kRowShare) {
-    transaction_.lock_table(oid, mode);
+    transaction_.get_object_locker().lock_table(oid, mode);
     return transaction_.get_catalog()->share_table(oid);
   }
 
@@ -391,7 +392,7 @@ class Enforcer {
 
   // Locks and visits the child rows whose foreign key is not distinct from that of `child_row`.
   bool lock_children(const Reference& reference, const Row& child_row, RowLockMode mode,
-                     const transaction::Transaction::RowVisitor& visit) {
+                     const transaction::ReferenceLocker::RowVisitor& visit) {
     const Table& child = *reference.child;
     const Columns& columns = reference.key->columns;
     const auto is_match = [&](const Row& row) {
@@ -403,8 +404,8 @@ class Enforcer {
                    : types::compare_values(left, right, child.get_column(number).type.oid) == 0;
       });
     };
-    return transaction_.lock_referencing_rows(child, choose_scan_range(child, columns, child_row),
-                                              is_match, mode, visit);
+    return transaction_.get_reference_locker().lock_referencing_rows(
+        child, choose_scan_range(child, columns, child_row), is_match, mode, visit);
   }
 
   bool has_child(const Reference& reference, const Row& child_row) {
@@ -416,8 +417,8 @@ class Enforcer {
   bool lock_parent(const Reference& reference, const Row& row) {
     return is_valid_child(reference, row, [&](const Row& parent_row) {
       check_owner_privileges(*reference.parent, privilege::kUpdate);
-      return transaction_.lock_referenced_key(*reference.parent, reference.get_parent_index(),
-                                              parent_row);
+      return transaction_.get_reference_locker().lock_referenced_key(
+          *reference.parent, reference.get_parent_index(), parent_row);
     });
   }
 
@@ -463,7 +464,7 @@ class Enforcer {
       check_owner_privileges(*reference.parent, privilege::kUpdate);
       record_pending_check(*reference.parent, key);
     }
-    const bool is_key_reused = transaction_.has_latest_key(
+    const bool is_key_reused = transaction_.get_reader().has_latest_key(
         *reference.parent, reference.get_parent_index(), change.old_row);
     const Row child_row =
         copy_key(change.old_row, key.parent_columns, *reference.child, key.columns);
@@ -564,10 +565,28 @@ void validate_foreign_key(const Table& child, const ForeignKey& key, SessionCont
   const catalog::Catalog& catalog = *transaction.get_catalog();
   const Reference reference{catalog.share_table(child.oid), &key,
                             catalog.share_table(key.parent_oid)};
-  const auto has_parent = [&](const Row& parent_row) {
-    return transaction.has_latest_key(*reference.parent, reference.get_parent_index(), parent_row);
+  // Writers may be running, so both tables are read in one snapshot: the newest, at any isolation
+  // level.
+  transaction::Visibility& visibility = transaction.get_visibility();
+  const absl::Cleanup restore_view = [&, view = visibility.get_view()] {
+    visibility.restore_view(view);
   };
-  const auto scan = transaction.open_latest_scan(child);
+  visibility.restore_view(
+      {transaction.get_database().get_snapshot(), transaction.create_savepoint().write_count});
+  auto&& reader = transaction.get_reader();
+  const auto has_parent = [&](const Row& parent_row) {
+    transaction::ScanRange range{.index = &reference.get_parent_index()};
+    // This lookup is faster, and the removal of a key that it finds obeys the constraint.
+    if (reader.has_latest_key(*reference.parent, *range.index, parent_row)) {
+      return true;
+    }
+    for (const catalog::AttributeNumber number : range.index->columns) {
+      range.equal_values.push_back(parent_row[number - 1]);
+    }
+    transaction::TableRow row;
+    return reader.open_scan(*reference.parent, range)->read_row(row);
+  };
+  const auto scan = reader.open_scan(child);
   for (transaction::TableRow row; scan->read_row(row);) {
     if (!is_valid_child(reference, row.values, has_parent)) {
       throw make_child_error(reference, row.values, session);

@@ -17,18 +17,34 @@ struct NestedLoopJoin {
 };
 
 // Buffers `right` and streams `left`. Without keys, it compares every pair of rows.
+//
+// If `right` exceeds its share of memory, the remainder is partitioned on disk. Each left row
+// probes the table and then follows into its partition, so the result is not in the left order.
 struct HashJoin {
+  // A semi-join or anti-join produces rows of the side that `kind` preserves, kLeft or kRight.
+  enum class Output { kPairs, kMatched, kUnmatched };
+
   Operator left;
   Operator right;
-  JoinKind kind;  // Not kRight.
+  JoinKind kind;
   Expressions left_keys;
   Expressions right_keys;
   Expressions conditions;
   Variables left_variables;
   Variables right_variables;
+<<<<<<< HEAD
   // Unless it is empty: the whole join condition. It replaces the keys where one of them raises a
   // data exception, which an earlier operand of the condition may prevent.
   Expressions unhashed_conditions;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  Output output = Output::kPairs;
+
+  bool preserves_left() const { return kind == JoinKind::kLeft || kind == JoinKind::kFull; }
+  bool preserves_right() const { return kind == JoinKind::kRight || kind == JoinKind::kFull; }
+  // Keeps the result, apart from its order. Requires kInner or kLeft.
+  void swap_sides();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
@@ -37,11 +53,11 @@ struct HashJoin {
 
 // For an `input` that a join or a correlated subquery reads repeatedly, and that is the same each
 // time. Produces at least the rows whose `keys` equal `probes`: at first all rows, and after a few
-// scans the matches from a hash table, unless that would be too large.
+// scans the matches from a hash table, which can spill.
 //
-// With `index_lookup`, which produces exactly the matches, `input` is a scan of a whole table. The
-// planner knows no row counts, so each lookup after the first 2,048 hashes a few rows of it. The
-// join thereby takes at most about twice the time of the better method.
+// With `index_lookup`, which produces exactly the matches, `input` is a scan of a whole table. Row
+// estimates can be wrong, so each lookup after the first 2,048 hashes a few rows of it, while they
+// fit in memory. The join thereby takes at most about twice the time of the better method.
 struct CachedLookup {
   Operator input;
   Expressions probes;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "sql/executor/buffers.h"
+#include "sql/executor/spill_queue.h"
 
 namespace walshift::sql {
 
@@ -28,11 +29,21 @@ class JoinTable {
   // True if a table that only saves time should be abandoned.
   bool is_too_large() const;
 
+  // True if a hash join should spill its remaining rows.
+  bool is_full() const { return exceeds_memory_share(get_memory_size(), execution_); }
+
   // Adds the row that is in the frame.
   void add_row();
 
-  // Overwrites `key_buffer`.
-  Chain find_rows(const Expressions& probes, Execution& execution, std::string& key_buffer) const;
+  // Returns the row that is in the frame, valid until the next call.
+  PackedRow pack_row();
+  void add_packed_row(PackedRow row);
+
+  // `key` is from a call of evaluate_key that returned true.
+  Chain find_rows(std::string_view key) const {
+    const Chain* chain = chains_.find_key(key);
+    return chain != nullptr ? *chain : Chain();
+  }
 
   // Removes the first row from `chain`, and returns its index.
   size_t pop_row(Chain& chain) const {
@@ -46,9 +57,18 @@ class JoinTable {
   void restore_row(size_t index, Execution& execution) const;
 
  private:
+<<<<<<< HEAD
   // Like evaluate_key, but returns nullopt for a deferred error.
   std::optional<bool> try_evaluate_key(const Expressions& expressions, Execution& execution,
                                        std::string& key) const;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  size_t get_memory_size() const {
+    return rows_.get_memory_size() + chains_.get_memory_size() + memory_.get_size();
+  }
+  void evaluate_row();
+  void add_values(std::string_view key);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   const Expressions& keys_;
   const Variables& variables_;
@@ -61,6 +81,7 @@ class JoinTable {
   std::vector<size_t> next_indexes_;
   std::string key_;
   types::Row values_;
+  std::string buffer_;
 };
 
 }  // namespace walshift::sql

@@ -1,9 +1,15 @@
 #include "sql/executor/modify.h"
 
+<<<<<<< HEAD
 #include <algorithm>
 
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "common/activity_counters.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/update_reserver.h"
 #include "types/format.h"
 #include "types/text.h"
 
@@ -50,6 +56,17 @@ TableWriter::TableWriter(const ModifyTarget& target, Execution& execution)
       execution_(execution),
       transaction_(execution.get_transaction()) {}
 
+void TableWriter::execute_body(const StatementBody& body, const Operator& source,
+                               const ReservationPlan* reservation) {
+  if (const auto* insert = std::get_if<Insert>(&body)) {
+    execute_insert(*insert, source);
+  } else if (const auto* update = std::get_if<Update>(&body)) {
+    execute_update(*update, source, reservation);
+  } else {
+    execute_delete(source);
+  }
+}
+
 void TableWriter::execute_insert(const Insert& insert, const Operator& source) {
   if (source) {
     for (RowStream rows = source.open_stream(execution_); rows.advance();) {
@@ -63,8 +80,18 @@ void TableWriter::execute_insert(const Insert& insert, const Operator& source) {
   }
 }
 
-void TableWriter::execute_update(const Update& update, const Operator& source) {
+void TableWriter::execute_update(const Update& update, const Operator& source,
+                                 const ReservationPlan* reservation) {
+  std::optional<UpdateReserver> reserver;
+  if (reservation != nullptr) {
+    reserver.emplace(*reservation, execution_);
+  }
   for (RowStream rows = source.open_stream(execution_); rows.advance();) {
+    if (!execution_.get_locked_row()) {  // The row is reserved.
+      count_activity(table_.oid, TableActivity::kUpdatedRows);
+      finish_row();
+      continue;
+    }
     // Moved out, because a subquery in SET can lock other rows.
     const transaction::LockedRow row = *std::move(execution_.get_locked_row());
     update_row(row, update.assignments);
@@ -78,7 +105,8 @@ void TableWriter::execute_delete(const Operator& source) {
 }
 
 void TableWriter::delete_row(const transaction::LockedRow& row) {
-  transaction_.delete_row(table_, row);
+  transaction_.get_writer().delete_row(table_, row);
+  count_activity(table_.oid, TableActivity::kDeletedRows);
   record_key_change(row.values, {});
   finish_row();
 }
@@ -97,7 +125,7 @@ void TableWriter::finish_statement() {
   if (key_changes_.has_rows()) {
     enforce_foreign_keys(target_.table, take_key_changes(), execution_.get_session());
   }
-  transaction_.wait_for_revealed_commits();
+  transaction_.get_visibility().wait_for_revealed_commits();
 }
 
 void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>& expressions) {
@@ -106,9 +134,11 @@ void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>
   for (const Expression& expression : expressions) {
     new_values_.push_back(evaluate_expression(expression, execution_));
   }
+  compute_generated_values();
   check_constraints();
   if (!insert.on_conflict || !resolve_conflict(*insert.on_conflict)) {
-    transaction_.insert_row(table_, new_values_);
+    transaction_.get_writer().insert_row(table_, new_values_);
+    count_activity(table_.oid, TableActivity::kInsertedRows);
     record_key_change({}, new_values_);
     finish_row();
   }
@@ -120,15 +150,21 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
   for (const Oid index_oid : on_conflict.arbiter_index_oids) {
     const catalog::Index& index = *table_.find_index(index_oid);
     if (on_conflict.assignments.empty()) {
+<<<<<<< HEAD
       if (transaction_.has_conflicting_row(table_, index, new_values_)) {
         if (index_oid != on_conflict.arbiter_index_oids.front()) {
           transaction_.rollback_to_savepoint(savepoint);  // Unlocks the earlier arbiters' keys.
         }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      if (transaction_.has_conflicting_row(table_, index, new_values_)) {
+=======
+      if (transaction_.get_row_locker().has_conflicting_row(table_, index, new_values_)) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
         return true;
       }
       continue;
     }
-    const auto row = transaction_.lock_conflicting_row(table_, index, new_values_);
+    const auto row = transaction_.get_row_locker().lock_conflicting_row(table_, index, new_values_);
     if (!row) {
       continue;
     }
@@ -146,6 +182,14 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
     }
     if (evaluate_condition(on_conflict.where, execution_)) {
       update_row(*row, on_conflict.assignments);
+<<<<<<< HEAD
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    } else {
+      transaction_.reveal_row(*row);
+=======
+    } else {
+      transaction_.get_row_locker().reveal_row(*row);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
     return true;
   }
@@ -170,7 +214,9 @@ void TableWriter::compute_new_values(const types::Row& old_values,
   for (const Assignment& assignment : assignments) {
     new_values_[assignment.column_index] = evaluate_expression(assignment.expression, execution_);
   }
+  compute_generated_values();
   check_constraints();
+<<<<<<< HEAD
 }
 
 // Returns false if an update that succeeds on `row` would also succeed on its confirmed version.
@@ -214,6 +260,25 @@ bool TableWriter::may_reveal_version(const transaction::LockedRow& row,
   }
   execution_.copy_to_variables(target_.old_row, row.values);
   return has_failed;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  transaction_.update_row(table_, row, new_values_);
+  record_key_change(row.values, new_values_);
+  finish_row();
+=======
+  transaction_.get_writer().update_row(table_, row, new_values_);
+  count_activity(table_.oid, TableActivity::kUpdatedRows);
+  record_key_change(row.values, new_values_);
+  finish_row();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+}
+
+void TableWriter::compute_generated_values() {
+  if (!target_.generated_values.empty()) {
+    execution_.copy_to_variables(target_.new_row, new_values_);
+    for (const auto& [column_index, expression] : target_.generated_values) {
+      new_values_[column_index] = evaluate_expression(expression, execution_);
+    }
+  }
 }
 
 // Also stores new_values_ in the frame if an expression reads it there.

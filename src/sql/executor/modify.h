@@ -7,18 +7,19 @@
 
 namespace walshift::sql {
 
+struct ReservationPlan;
+
 // Writes the rows of one INSERT, UPDATE or DELETE: checks constraints, and collects RETURNING.
 // `target` and `execution` must outlive it. Not thread-safe.
 class TableWriter {
  public:
   TableWriter(const ModifyTarget& target, Execution& execution);
 
-  // `source` produces the rows of insert.source, and is empty without one.
+  // For an INSERT, `source` produces the rows of Insert::source, and is empty without one.
+  // Otherwise it is a locking operator (row_lock.h) on the target table.
+  void execute_body(const StatementBody& body, const Operator& source,
+                    const ReservationPlan* reservation = nullptr);
   void execute_insert(const Insert& insert, const Operator& source);
-
-  // `source` is a locking operator (row_lock.h) on the target table.
-  void execute_update(const Update& update, const Operator& source);
-  void execute_delete(const Operator& source);
 
   void update_row(const transaction::LockedRow& row, const std::vector<Assignment>& assignments);
   void delete_row(const transaction::LockedRow& row);
@@ -33,11 +34,19 @@ class TableWriter {
   SpillQueue take_returned_rows() { return std::move(returned_rows_); }
 
  private:
+  void execute_update(const Update& update, const Operator& source,
+                      const ReservationPlan* reservation);
+  void execute_delete(const Operator& source);
   void insert_row(const Insert& insert, const std::vector<Expression>& expressions);
   bool resolve_conflict(const OnConflict& on_conflict);
+<<<<<<< HEAD
   void compute_new_values(const types::Row& old_values, const std::vector<Assignment>& assignments);
   bool may_reveal_version(const transaction::LockedRow& row,
                           const std::vector<Assignment>& assignments);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  void compute_generated_values();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void check_constraints();
   Error describe_violation(Error error) const;
   void record_key_change(const types::Row& old_row, const types::Row& new_row);

@@ -39,22 +39,39 @@ inline Variables list_variables(VariableRange range) {
   return variables;
 }
 
-// An immutable node of a plan. It holds any struct with the methods open_stream and describe_step
-// (sql/explain/operator_descriptions.cc), and optionally extend_pipeline. It must outlive its
-// streams.
+// The planner's prediction for one stream of an operator, including its inputs. The costs are in
+// microseconds.
+struct Estimate {
+  double row_count = 1;
+  double startup_cost = 0;  // Before the first row.
+  double total_cost = 0;
+
+  // Returns the cost of the first `fraction` of the rows.
+  double get_cost(double fraction) const {
+    return startup_cost + std::min(fraction, 1.0) * (total_cost - startup_cost);
+  }
+  double get_first_row_cost() const { return get_cost(1 / std::max(row_count, 1.0)); }
+};
+
+// An immutable node of a plan, which copies share. It holds any struct with the methods open_stream
+// and describe_step (sql/explain/operator_descriptions.cc), and optionally extend_pipeline. It must
+// outlive its streams.
 class Operator {
  public:
   Operator() = default;
 
   template <typename Step>
     requires requires(const Step& step, Execution& execution) { step.open_stream(execution); }
-  Operator(Step step) : step_(std::make_unique<Model<Step>>(std::move(step))) {}
+  Operator(Step step) : step_(std::make_shared<Model<Step>>(std::move(step))) {}
 
   explicit operator bool() const { return step_ != nullptr; }
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const {
     step_->describe_step(explainer, node);
   }
+
+  const std::optional<Estimate>& get_estimate() const { return estimate_; }
+  void set_estimate(const Estimate& estimate) { estimate_ = estimate; }
 
   // Adds this operator and its inputs to `pipeline`. Returns false if workers cannot run them.
   bool extend_pipeline(Pipeline& pipeline) const { return step_->extend_pipeline(pipeline); }
@@ -85,7 +102,8 @@ class Operator {
     Step step;
   };
 
-  std::unique_ptr<const Interface> step_;
+  std::shared_ptr<const Interface> step_;
+  std::optional<Estimate> estimate_;
 };
 
 }  // namespace walshift::sql

@@ -6,7 +6,7 @@
 
 #include "runtime/background_job.h"
 #include "sql/executor/join.h"
-#include "storage/scan_slot.h"
+#include "storage/scan_permit.h"
 
 namespace walshift::sql {
 namespace {
@@ -18,9 +18,9 @@ constexpr int kRebalanceRowCount = 1024;
 }  // namespace
 
 struct ParallelScan::Worker {
-  bool is_finished() const { return !slot; }
+  bool is_finished() const { return !permit; }
 
-  std::optional<storage::ScanSlot> slot{std::in_place};
+  std::optional<storage::ScanPermit> permit{std::in_place};
   runtime::Task* task = nullptr;  // Set while it may be interrupted.
   std::optional<runtime::BackgroundJob> job;
 };
@@ -64,7 +64,7 @@ ParallelScan::ParallelScan(const std::optional<Pipeline>& pipeline, Execution& l
 ParallelScan::~ParallelScan() { leader_.set_parallel_scan(enclosing_scan_); }
 
 void ParallelScan::update_result(absl::FunctionRef<void()> update) {
-  const std::lock_guard lock(result_mutex_);
+  const LockGuard lock(result_mutex_);
   if (std::exchange(is_result_consistent_, false)) {
     update();
     is_result_consistent_ = true;
@@ -75,20 +75,21 @@ bool ParallelScan::can_start_workers() const {
   const auto is_built = [&](const HashJoin* join) { return tables_.contains(join); };
   const auto is_hashing = [&](const CachedLookup* lookup) { return lookup->is_hashing(leader_); };
   // A write set is not thread-safe.
-  return leader_.get_transaction().get_view().write_count == 0 &&
-         std::ranges::all_of(pipeline_->hash_joins, is_built) &&
+  return leader_.get_transaction().get_visibility().get_view().write_count == 0 &&
+         !are_workers_disabled_ && std::ranges::all_of(pipeline_->hash_joins, is_built) &&
          std::ranges::none_of(pipeline_->lookups, is_hashing) &&
          get_reserved_work_memory() < get_work_memory_limit() / 2 &&
-         storage::ScanSlot::get_free_count() > 0;
+         storage::ScanPermit::get_free_count() > 0;
 }
 
 void ParallelScan::run_workers(ScanPtr scan) {
   leader_.get_transaction().get_catalog();  // Only the first call can modify the transaction.
   const absl::Cleanup worker_stop = [this] { stop_workers(); };
   submit_scan(std::move(scan));
-  std::unique_lock lock(mutex_);
-  worker_exit_.wait_until(
-      lock, [this] { return error_ || std::ranges::all_of(workers_, &Worker::is_finished); });
+  UniqueLock lock(mutex_);
+  worker_exit_.wait_until(lock, [this]() REQUIRES(mutex_) {
+    return error_ || std::ranges::all_of(workers_, &Worker::is_finished);
+  });
   if (error_) {
     std::rethrow_exception(error_);
   }
@@ -96,7 +97,7 @@ void ParallelScan::run_workers(ScanPtr scan) {
 
 void ParallelScan::stop_workers() {
   std::list<Worker> workers;  // Its destructor waits for the jobs, after the mutex is released.
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   is_stopping_ = true;
   workers.swap(workers_);
   for (const Worker& worker : workers) {
@@ -106,15 +107,14 @@ void ParallelScan::stop_workers() {
   }
 }
 
-// Requires mutex_.
 bool ParallelScan::can_add_worker() const {
-  return reader_count_ < kMaxWorkerCount && storage::ScanSlot::get_free_count() > 0;
+  return reader_count_ < kMaxWorkerCount && storage::ScanPermit::get_free_count() > 0;
 }
 
 void ParallelScan::submit_scan(ScanPtr scan) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   unassigned_scans_.push_back(std::move(scan));
-  // Several workers can split their scans for one free slot.
+  // Several workers can split their scans for one free permit.
   if (is_stopping_ || (reader_count_ > 0 && !can_add_worker())) {
     return;
   }
@@ -125,7 +125,7 @@ void ParallelScan::submit_scan(ScanPtr scan) {
 }
 
 void ParallelScan::run_worker(Worker& worker) {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   if (is_stopping_) {
     return;
   }
@@ -147,14 +147,14 @@ void ParallelScan::run_worker(Worker& worker) {
   for (const auto& [step, step_statistics] : statistics) {
     (*leader_.get_statistics())[step] += step_statistics;
   }
-  worker.slot.reset();
+  worker.permit.reset();
   worker_exit_.notify_all();
 }
 
 // Resets `scan` if the worker must end.
 void ParallelScan::rebalance_scan(ScanPtr& scan) {
-  std::unique_lock lock(mutex_);
-  if (reader_count_ > 1 && storage::ScanSlot::get_free_count() < 0) {
+  UniqueLock lock(mutex_);
+  if (reader_count_ > 1 && storage::ScanPermit::get_free_count() < 0) {
     unassigned_scans_.push_back(std::exchange(scan, nullptr));
     --reader_count_;
   } else if (can_add_worker()) {
@@ -167,7 +167,7 @@ void ParallelScan::rebalance_scan(ScanPtr& scan) {
 
 // Returns null if the worker must end.
 ParallelScan::ScanPtr ParallelScan::take_scan() {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (unassigned_scans_.empty()) {
     --reader_count_;
     return nullptr;

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "common/mutex.h"
 #include "runtime/wait.h"
 #include "sql/executor/execution.h"
 #include "sql/executor/pipeline.h"
@@ -34,6 +35,9 @@ class ParallelScan {
 
   // Runs one `update` at a time, and none after one that threw.
   void update_result(absl::FunctionRef<void()> update);
+
+  // Makes the leader read all remaining rows itself.
+  void disable_workers() { are_workers_disabled_ = true; }
 
   // The leader builds the table of each hash join, and the workers probe it.
   void share_table(const HashJoin& join, const JoinTable& table) { tables_[&join] = &table; }
@@ -72,7 +76,7 @@ class ParallelScan {
   void stop_workers();
 
   // For workers.
-  bool can_add_worker() const;
+  bool can_add_worker() const REQUIRES(mutex_);
   void submit_scan(ScanPtr scan);
   void run_worker(Worker& worker);
   void rebalance_scan(ScanPtr& scan);
@@ -83,16 +87,17 @@ class ParallelScan {
   ParallelScan* const enclosing_scan_;
   const ConsumeInput consume_input_;
   absl::flat_hash_map<const HashJoin*, const JoinTable*> tables_;
-  std::mutex result_mutex_;
-  bool is_result_consistent_ = true;  // Guarded by result_mutex_.
+  bool are_workers_disabled_ = false;
+  Mutex result_mutex_;
+  bool is_result_consistent_ GUARDED_BY(result_mutex_) = true;
 
-  std::mutex mutex_;  // Guards the members below.
-  runtime::WaitQueue worker_exit_;
-  std::vector<ScanPtr> unassigned_scans_;
-  size_t reader_count_ = 0;  // The workers that will still call take_scan.
-  bool is_stopping_ = false;
-  std::exception_ptr error_;  // The first of any worker.
-  std::list<Worker> workers_;
+  Mutex mutex_;
+  runtime::WaitQueue worker_exit_ GUARDED_BY(mutex_);
+  std::vector<ScanPtr> unassigned_scans_ GUARDED_BY(mutex_);
+  size_t reader_count_ GUARDED_BY(mutex_) = 0;  // The workers that will still call take_scan.
+  bool is_stopping_ GUARDED_BY(mutex_) = false;
+  std::exception_ptr error_ GUARDED_BY(mutex_);  // The first of any worker.
+  std::list<Worker> workers_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::sql

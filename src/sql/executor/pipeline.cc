@@ -29,15 +29,13 @@ std::optional<Pipeline> find_pipeline(const Operator& input) {
 }
 
 bool TableScan::extend_pipeline(Pipeline& pipeline) const {
-  const auto is_safe_equality = [](const KeyEquality& equality) {
-    return equality.has_single_value() && is_parallel_safe(*equality.sources[0].value);
-  };
-  const auto is_safe_bound = [](const std::optional<KeyBound>& bound) {
-    return !bound || is_parallel_safe(*bound->value);
+  const auto is_safe = [](const KeyCondition& condition) {
+    return condition.value == nullptr || is_parallel_safe(*condition.value);
   };
   pipeline.scan = this;
-  return !path.is_backward && std::ranges::all_of(path.equalities, is_safe_equality) &&
-         is_safe_bound(path.lower_bound) && is_safe_bound(path.upper_bound);
+  return !path.is_backward && path.has_single_range() &&
+         std::ranges::all_of(path.ranges[0].equalities, is_safe) &&
+         std::ranges::all_of(path.ranges[0].bounds, is_safe);
 }
 
 bool Filter::extend_pipeline(Pipeline& pipeline) const {
@@ -61,8 +59,16 @@ bool NestedLoopJoin::extend_pipeline(Pipeline& pipeline) const {
 // Only the leader reads `right`.
 bool HashJoin::extend_pipeline(Pipeline& pipeline) const {
   pipeline.hash_joins.push_back(this);
+<<<<<<< HEAD
   return kind != JoinKind::kFull && are_parallel_safe(left_keys) && are_parallel_safe(conditions) &&
          are_parallel_safe(unhashed_conditions) && left.extend_pipeline(pipeline);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  return kind != JoinKind::kFull && are_parallel_safe(left_keys) && are_parallel_safe(conditions) &&
+         left.extend_pipeline(pipeline);
+=======
+  return !preserves_right() && are_parallel_safe(left_keys) && are_parallel_safe(conditions) &&
+         left.extend_pipeline(pipeline);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 // `probes` are among the expressions of `index_lookup`.

@@ -1,8 +1,14 @@
 #include "sql/executor/relational.h"
 
 #include "runtime/task.h"
+<<<<<<< HEAD
 #include "sql/executor/computed_key.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "sql/executor/deferred_values.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "sql/executor/evaluator.h"
+#include "sql/executor/key_filter.h"
 #include "sql/executor/parallel_scan.h"
 #include "sql/executor/sorter.h"
 
@@ -23,6 +29,7 @@ std::optional<int64_t> evaluate_row_count(const std::optional<Expression>& expre
   return count.get_integer();
 }
 
+<<<<<<< HEAD
 // Returns false if `condition` fails because of the values that it reads.
 bool rejects_row(const Expression& condition, Execution& execution) {
   constexpr std::string_view kIgnoredClasses[] = {"0A", "21", "22", "3D", "3F", "42", "53", "54"};
@@ -41,41 +48,79 @@ RowStream open_union_stream(const SetOperation& operation, Execution& execution)
   const std::vector<KeyColumn> columns = list_output_columns(*item.query, item.variables);
   KeySet seen_keys(execution);
   std::string key;
-  for (const Operator* input : {&operation.left, &operation.right}) {
-    for (RowStream rows = input->open_stream(execution); rows.advance();) {
-      if (item.keeps_duplicates ||
-          seen_keys.insert_key(encode_key(columns, execution, key)).second) {
-        co_yield RowReady{};
-      }
-    }
-  }
-}
-
-// INTERSECT keeps the left rows that have a match on the right, and EXCEPT the others.
-RowStream open_matching_stream(const SetOperation& operation, Execution& execution) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+RowStream open_union_stream(const SetOperation& operation, Execution& execution) {
   const FromItem& item = *operation.item;
   const std::vector<KeyColumn> columns = list_output_columns(*item.query, item.variables);
-  KeyMap<size_t> right_counts(execution);
   KeySet seen_keys(execution);
   std::string key;
-  for (RowStream rows = operation.right.open_stream(execution); rows.advance();) {
-    ++right_counts.insert_key(encode_key(columns, execution, key)).first;
-  }
-  for (RowStream rows = operation.left.open_stream(execution); rows.advance();) {
-    size_t* count = right_counts.find_key(encode_key(columns, execution, key));
-    const bool has_match = count != nullptr && *count > 0;
-    if (has_match && item.keeps_duplicates) {
-      --*count;
-    }
-    if (has_match == (item.set_operator == SetOperator::kIntersect) &&
-        (item.keeps_duplicates || seen_keys.insert_key(key).second)) {
+=======
+RowStream open_concatenated_stream(const SetOperation& operation, Execution& execution) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  for (const Operator* input : {&operation.left, &operation.right}) {
+    for (RowStream rows = input->open_stream(execution); rows.advance();) {
       co_yield RowReady{};
     }
   }
 }
 
+// For every set operation but UNION ALL.
+RowStream open_matching_stream(const SetOperation& operation, Execution& execution) {
+  const FromItem& item = *operation.item;
+  const std::vector<KeyColumn> columns = list_output_columns(*item.query, item.variables);
+  const Variables variables = list_variables(item.variables);
+  KeyFilter filter(variables,
+                   {.is_intersection = item.set_operator == SetOperator::kIntersect,
+                    .keeps_duplicates = item.keeps_duplicates},
+                   execution);
+  std::string key;
+  RowStream rows;
+  if (item.set_operator == SetOperator::kUnion) {
+    rows = open_concatenated_stream(operation, execution);
+  } else {
+    for (RowStream right_rows = operation.right.open_stream(execution); right_rows.advance();) {
+      filter.add_right_row(encode_key(columns, execution, key));
+    }
+    rows = operation.left.open_stream(execution);
+  }
+  while (rows.advance()) {
+    if (filter.add_left_row(encode_key(columns, execution, key))) {
+      co_yield RowReady{};
+    }
+  }
+  for (rows = filter.open_spilled_stream(); rows.advance();) {
+    co_yield RowReady{};
+  }
+}
+
+RowStream open_sorted_distinct_stream(const Distinct& distinct, Execution& execution) {
+  std::string key;
+  std::string previous_key;  // No key is empty.
+  for (RowStream rows = distinct.input.open_stream(execution); rows.advance();) {
+    if (encode_key(distinct.keys, execution, key) != previous_key) {
+      key.swap(previous_key);
+      co_yield RowReady{};
+    }
+  }
+}
+
+RowStream open_hashed_distinct_stream(const Distinct& distinct, Execution& execution) {
+  KeyFilter filter(distinct.saved_variables,
+                   {.keeps_order = distinct.input_order != Distinct::InputOrder::kNone}, execution);
+  std::string key;
+  for (RowStream rows = distinct.input.open_stream(execution); rows.advance();) {
+    if (filter.add_left_row(encode_key(distinct.keys, execution, key))) {
+      co_yield RowReady{};
+    }
+  }
+  for (RowStream rows = filter.open_spilled_stream(); rows.advance();) {
+    co_yield RowReady{};
+  }
+}
+
 // Encodes a worker's rows, and adds them in batches to the leader's `sorter`.
-void add_worker_rows(const Sort& sort, Sorter& sorter, Execution& worker) {
+void add_worker_rows(const Sort& sort, Sorter& sorter, DeferredValues& deferred_values,
+                     Execution& worker) {
   constexpr size_t kBatchSize = size_t{32} << 10;
   std::string batch;
   std::optional<std::string> cutoff_key;
@@ -96,7 +141,9 @@ void add_worker_rows(const Sort& sort, Sorter& sorter, Execution& worker) {
     if (encode_key(sort.keys, worker, key); cutoff_key && key >= *cutoff_key) {
       continue;
     }
-    const PackedRow row(key, worker.save_variables(sort.saved_variables, values), buffer);
+    worker.save_variables(sort.saved_variables, values);
+    deferred_values.detach_values(values);
+    const PackedRow row(key, values, buffer);
     ByteWriter(batch).write_string(row.get_bytes());
     if (batch.size() >= kBatchSize) {
       flush_batch();
@@ -105,14 +152,19 @@ void add_worker_rows(const Sort& sort, Sorter& sorter, Execution& worker) {
   flush_batch();
 }
 
-void add_input_rows(const Sort& sort, Sorter& sorter, Execution& execution) {
-  const auto consume_input = [&](Execution& worker) { add_worker_rows(sort, sorter, worker); };
+void add_input_rows(const Sort& sort, Sorter& sorter, DeferredValues& deferred_values,
+                    Execution& execution) {
+  const auto consume_input = [&](Execution& worker) {
+    add_worker_rows(sort, sorter, deferred_values, worker);
+  };
   ParallelScan parallel_scan(sort.pipeline, execution, consume_input);
   std::string key;
   types::Row values;
   for (RowStream rows = sort.input.open_stream(execution); rows.advance();) {
     if (sorter.accepts_key(encode_key(sort.keys, execution, key))) {
-      sorter.add_row(key, execution.save_variables(sort.saved_variables, values));
+      execution.save_variables(sort.saved_variables, values);
+      deferred_values.detach_values(values);
+      sorter.add_row(key, values);
     }
   }
 }
@@ -187,10 +239,12 @@ RowStream Sort::open_stream(Execution& execution) const {
   Sorter sorter(execution, row_count_variable
                                ? execution.get_variable(*row_count_variable).get_integer()
                                : SIZE_MAX);
-  add_input_rows(*this, sorter, execution);
+  DeferredValues deferred_values;
+  add_input_rows(*this, sorter, deferred_values, execution);
   types::Row values;
   while (const std::optional<PackedRow> row = sorter.read_row()) {
     row->unpack_values(values);
+    deferred_values.attach_values(values, saved_variables.size());
     for (size_t i = 0; i < values.size(); ++i) {
       execution.get_variable(saved_variables[i]) = std::move(values[i]);
     }
@@ -199,13 +253,8 @@ RowStream Sort::open_stream(Execution& execution) const {
 }
 
 RowStream Distinct::open_stream(Execution& execution) const {
-  KeySet seen_keys(execution);
-  std::string key;
-  for (RowStream rows = input.open_stream(execution); rows.advance();) {
-    if (seen_keys.insert_key(encode_key(keys, execution, key)).second) {
-      co_yield RowReady{};
-    }
-  }
+  return input_order == InputOrder::kByKeys ? open_sorted_distinct_stream(*this, execution)
+                                            : open_hashed_distinct_stream(*this, execution);
 }
 
 RowStream Limit::open_stream(Execution& execution) const {
@@ -239,8 +288,9 @@ RowStream FirstNonNull::open_stream(Execution& execution) const {
 }
 
 RowStream SetOperation::open_stream(Execution& execution) const {
-  return item->set_operator == SetOperator::kUnion ? open_union_stream(*this, execution)
-                                                   : open_matching_stream(*this, execution);
+  return item->set_operator == SetOperator::kUnion && item->keeps_duplicates
+             ? open_concatenated_stream(*this, execution)
+             : open_matching_stream(*this, execution);
 }
 
 }  // namespace walshift::sql

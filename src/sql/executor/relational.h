@@ -78,8 +78,16 @@ struct Sort {
 
 // Keeps the first row of each key.
 struct Distinct {
+  enum class InputOrder {
+    kNone,
+    kOther,   // The result keeps it, also after a spill.
+    kByKeys,  // Equal keys are adjacent.
+  };
+
   Operator input;
   std::vector<KeyColumn> keys;
+  Variables saved_variables;
+  InputOrder input_order = InputOrder::kNone;
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;

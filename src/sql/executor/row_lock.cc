@@ -4,13 +4,16 @@
 
 #include <algorithm>
 
+#include "common/activity_counters.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/subquery.h"
+#include "sql/executor/update_reserver.h"
 
 namespace walshift::sql {
 namespace {
 
 using transaction::LockedRow;
+using enum UpdateReserver::Outcome;
 
 bool is_read_committed(const Execution& execution) {
   return execution.get_transaction().get_options().isolation_level ==
@@ -22,7 +25,7 @@ bool keep_row_if(bool is_match, std::optional<LockedRow>& row, Execution& execut
   if (is_match) {
     execution.get_locked_row() = std::move(row);
   } else {
-    execution.get_transaction().unlock_row(*row);
+    execution.get_transaction().get_row_locker().unlock_row(*row);
   }
   return is_match;
 }
@@ -33,11 +36,39 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
   if (!key) {
     co_return;
   }
+<<<<<<< HEAD
   std::optional<LockedRow> row = execution.get_transaction().lock_scanned_row(
       *item->table, *key, item->wait_policy, item->lock_mode);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::optional<LockedRow> row =
+      execution.get_transaction().lock_row(*item->table, *key, item->wait_policy, item->lock_mode);
+=======
+  ScanCounter counter(item->table->oid, /*uses_index=*/true);
+  if (const auto outcome =
+          UpdateReserver::try_reserve_row(*item, *key, /*is_scanned=*/false, execution);
+      outcome != kRefused) {
+    counter.count_scan();
+    if (outcome == kReserved) {
+      counter.count_row();
+      co_yield RowReady{};
+    }
+    co_return;
+  }
+  // A guard that fails on the snapshot must not wait for the row's other reservations.
+  if (execution.get_reserver() != nullptr && !step.conditions.empty()) {
+    for (RowStream rows = step.snapshot_plan.open_stream(execution); rows.advance();) {
+      co_yield RowReady{};
+    }
+    co_return;
+  }
+  std::optional<LockedRow> row = execution.get_transaction().get_row_locker().lock_row(
+      *item->table, *key, item->wait_policy, item->lock_mode);
+  counter.count_scan();
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (!row || row->is_written_by_statement) {
     co_return;
   }
+  counter.count_row();
   execution.copy_to_variables(item->variables, row->values);
   // The confirmed version may fail the conditions, so the row count tells about this one.
   if (!step.conditions.empty()) {
@@ -226,8 +257,15 @@ bool lock_targets(const LockRows& step, Execution& execution,
   std::vector<std::string> probe_keys;
   for (const auto& [item, row_key_variable] : step.targets) {
     const std::string_view key = execution.get_variable(row_key_variable).get_bytes();
-    row = execution.get_transaction().lock_scanned_row(*item->table, key, item->wait_policy,
-                                                       item->lock_mode);
+    if (step.targets.size() == 1) {
+      if (const auto outcome =
+              UpdateReserver::try_reserve_row(*item, key, /*is_scanned=*/true, execution);
+          outcome != kRefused) {
+        return outcome == kReserved;
+      }
+    }
+    row = execution.get_transaction().get_row_locker().lock_scanned_row(
+        *item->table, key, item->wait_policy, item->lock_mode);
     if (!row || row->is_written_by_statement) {
       return false;
     }
@@ -246,7 +284,7 @@ bool lock_targets(const LockRows& step, Execution& execution,
 }  // namespace
 
 RowStream LockByKey::open_stream(Execution& execution) const {
-  const transaction::StatementView& view = execution.get_transaction().get_view();
+  const transaction::StatementView& view = execution.get_transaction().get_visibility().get_view();
   const bool would_read_wait = view.snapshot->lsn < view.dependency_lsn;
   return conditions.empty() || (would_read_wait && is_read_committed(execution))
              ? open_key_stream(*this, execution)

@@ -21,7 +21,7 @@ void append_sort_key(std::string& key, const std::vector<SortKey>& sort_keys,
 class Sorter::Merger {
  public:
   Merger(std::span<SpillQueue> runs, Execution& execution)
-      : memory_(execution, "a sort"),
+      : memory_(execution),
         runs_(std::move_iterator(runs.begin()), std::move_iterator(runs.end())) {
     for (size_t run_index = 0; run_index < runs_.size(); ++run_index) {
       memory_.force_add_bytes(runs_[run_index].get_max_block_size());
@@ -31,7 +31,7 @@ class Sorter::Merger {
 
   std::optional<PackedRow> read_row() {
     if (last_run_index_) {
-      push_next_row(*last_run_index_);
+      push_next_row(*std::exchange(last_run_index_, std::nullopt));
     }
     if (heads_.empty()) {
       return std::nullopt;
@@ -70,7 +70,7 @@ class Sorter::Merger {
 };
 
 Sorter::Sorter(Execution& execution, size_t max_row_count)
-    : execution_(execution), memory_(execution, "a sort"), max_row_count_(max_row_count) {}
+    : execution_(execution), memory_(execution), max_row_count_(max_row_count) {}
 
 Sorter::~Sorter() = default;
 

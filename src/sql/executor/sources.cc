@@ -49,8 +49,10 @@ RowStream VirtualTableScan::open_stream(Execution& execution) const {
       item->virtual_table, [&] { return item->virtual_table->read_rows(execution.get_session()); });
   for (const types::Row& row : rows) {
     runtime::yield_if_due();
-    WALSHIFT_CHECK(row.size() == item->variables.count);
-    execution.copy_to_variables(item->variables, row);
+    const std::span<types::Value> variables = execution.get_variables(item->variables);
+    WALSHIFT_CHECK(row.size() + 1 == variables.size());
+    std::ranges::copy(row, variables.begin());
+    variables.back() = types::Value::from_integer(item->virtual_table->oid);  // tableoid
     co_yield RowReady{};
   }
 }

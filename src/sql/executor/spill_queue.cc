@@ -24,6 +24,13 @@ void PackedRow::unpack_values(types::Row& values) const {
   types::decode_row(reader.get_remaining(), values);
 }
 
+uint64_t write_spill_block(transaction::SpillFile& file, std::string_view block) {
+  const uint64_t offset = file.get_size();
+  file.append_record(block);
+  runtime::run_blocking([&] { file.flush(); });
+  return offset;
+}
+
 void SpillQueue::add_row(PackedRow row, Execution& execution) {
   if (!last_block_.empty() && last_block_.size() + row.get_bytes().size() > kBlockSize) {
     write_last_block(execution);
@@ -40,9 +47,7 @@ void SpillQueue::write_last_block(Execution& execution) {
   if (!file_) {
     file_ = execution.share_spill_file();
   }
-  block_offsets_.push_back(file_->get_size());
-  file_->append_record(last_block_);
-  runtime::run_blocking([this] { file_->flush(); });
+  block_offsets_.push_back(write_spill_block(*file_, last_block_));
   max_block_size_ = std::max(max_block_size_, last_block_.size());
   last_block_.clear();
 }

@@ -31,6 +31,9 @@ class PackedRow {
   std::string_view bytes_;
 };
 
+// Appends `block` to `file` as one record, on the I/O pool, and returns its offset.
+uint64_t write_spill_block(transaction::SpillFile& file, std::string_view block);
+
 class Execution;
 
 // Rows that are all added and then read once, in order. It keeps one block of them in memory.
@@ -52,6 +55,7 @@ class SpillQueue {
   }
   // Returns the memory that reading needs.
   size_t get_max_block_size() const { return max_block_size_; }
+  size_t get_buffered_size() const { return last_block_.capacity(); }
 
   // Requires has_rows. The result is valid until the next call, unless the queue is moved.
   PackedRow read_row();

@@ -3,9 +3,10 @@
 #include <exception>
 
 #include "runtime/task.h"
-#include "sql/executor/buffers.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/key_set.h"
 #include "sql/executor/relational.h"
+#include "sql/executor/row_spool.h"
 
 namespace walshift::sql {
 namespace {
@@ -21,14 +22,15 @@ Value run_subquery(ExpressionKind kind, const SubqueryPlan& plan, Execution& exe
   if (kind == ExpressionKind::kExists) {
     return Value::from_bool(rows.advance());
   }
-  OperatorMemory memory(execution, "the result of a subquery");
+  OperatorMemory memory(execution);
   types::Row values;
   while (rows.advance()) {
     if (kind == ExpressionKind::kScalarSubquery && !values.empty()) {
       throw Error(sql_state::kCardinalityViolation,
                   "more than one row returned by a subquery used as an expression");
     }
-    memory.add_row(execution.get_variables(plan.outputs));
+    memory.add_bytes(estimate_row_size(execution.get_variables(plan.outputs)),
+                     "the result of a subquery");
     values.push_back(execution.get_variable(plan.outputs.first));
   }
   if (kind == ExpressionKind::kArraySubquery) {
@@ -60,13 +62,13 @@ RowStream open_list_stream(const Expression& test, Execution& execution) {
 // Rows that are computed on demand and kept for later readers.
 struct Spool {
   RowStream source;
-  RowBuffer rows;
+  RowSpool rows;
   // For a recursive WITH query: the rows of the previous iteration.
   size_t working_begin = 0;
   size_t working_end = 0;
   std::exception_ptr error;  // It has ended `source`, but a Prefilter may have ignored it.
 
-  // Returns whether rows[index] exists. Readers proceed in order, so index <= rows.size().
+  // Returns whether row `index` exists. Readers proceed in order, so index <= rows.size().
   bool fill_row(size_t index, VariableRange source_outputs, Execution& execution) {
     runtime::yield_if_due();
     if (index < rows.size()) {
@@ -97,12 +99,10 @@ RowStream open_subquery_stream(const Expression& expression, Execution& executio
     }
     co_return;
   }
-  Spool& spool = execution.get_state(&plan, [&] {
-    return Spool{plan.root.open_stream(execution),
-                 RowBuffer(execution, "the result of a subquery")};
-  });
+  Spool& spool = execution.get_state(
+      &plan, [&] { return Spool{plan.root.open_stream(execution), RowSpool(execution)}; });
   for (size_t i = 0; spool.fill_row(i, plan.outputs, execution); ++i) {
-    execution.copy_to_variables(variables, spool.rows[i]);
+    execution.copy_to_variables(variables, spool.rows.read_row(i));
     co_yield RowReady{};
   }
 }
@@ -157,10 +157,10 @@ std::optional<Value> probe_candidates(const Expression& expression, const Hashed
     return std::nullopt;  // False for an empty array, but NULL for a NULL array.
   }
   const bool has_key = evaluate_key(plan.probes, execution, key);
-  if (has_key && candidates.keys.find_key(key) != nullptr) {
+  if (has_key && candidates.keys.contains_key(key)) {
     return Value::from_bool(true);
   }
-  if (has_key && !candidates.has_null) {
+  if (plan.is_null_false || (has_key && !candidates.has_null)) {
     return Value::from_bool(false);
   }
   // Rows that are partly NULL can still differ in another column.
@@ -199,7 +199,7 @@ RowStream open_recursive_stream(const CommonTable& table, const CommonTablePlan&
   for (int step = 0; step < min_step_count || spool.working_begin < spool.working_end;
        step = std::min(step + 1, 2)) {
     for (RowStream rows = term->open_stream(execution); rows.advance();) {
-      if (!table.is_distinct || seen_keys.insert_key(encode_key(columns, execution, key)).second) {
+      if (!table.is_distinct || seen_keys.insert_key(encode_key(columns, execution, key))) {
         co_yield RowReady{};
       }
     }
@@ -213,11 +213,26 @@ Spool& get_common_table_spool(const CommonTable& table, Execution& execution) {
     const CommonTablePlan& plan = execution.get_subplans().common_tables.at(&table);
     return Spool{plan.recursive_root ? open_recursive_stream(table, plan, execution)
                                      : plan.root.open_stream(execution),
-                 RowBuffer(execution, "the result of a WITH query")};
+                 RowSpool(execution)};
   });
 }
 
+RowStream open_queue_stream(SpillQueue rows, VariableRange outputs, Execution& execution) {
+  for (types::Row row; rows.has_rows();) {
+    rows.read_row().unpack_values(row);
+    execution.copy_to_variables(outputs, row);
+    co_yield RowReady{};
+  }
+}
+
 }  // namespace
+
+void store_returned_rows(const CommonTable& table, SpillQueue rows, Execution& execution) {
+  execution.get_state(&table, [&] {
+    const VariableRange outputs = execution.get_subplans().common_tables.at(&table).outputs;
+    return Spool{open_queue_stream(std::move(rows), outputs, execution), RowSpool(execution)};
+  });
+}
 
 Value evaluate_subquery(const Expression& expression, Execution& execution) {
   const SubqueryPlan& plan = get_subquery_plan(expression, execution);
@@ -271,7 +286,7 @@ RowStream CommonTableScan::open_stream(Execution& execution) const {
   const size_t end = is_working_table ? spool.working_end : SIZE_MAX;
   for (size_t i = is_working_table ? spool.working_begin : 0;
        i < end && spool.fill_row(i, outputs, execution); ++i) {
-    execution.copy_to_variables(item->variables, spool.rows[i]);
+    execution.copy_to_variables(item->variables, spool.rows.read_row(i));
     co_yield RowReady{};
     execution.check_stack_depth();
   }

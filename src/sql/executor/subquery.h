@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "sql/executor/operator.h"
+#include "sql/executor/spill_queue.h"
 
 // Subqueries in expressions, ANY tests and WITH queries.
 namespace walshift::sql {
@@ -14,7 +15,7 @@ struct SubqueryPlan {
 };
 
 struct CommonTablePlan {
-  Operator root;
+  Operator root;            // For a write, the source of its TableWriter.
   Operator recursive_root;  // Empty unless the WITH query is recursive.
   VariableRange outputs;
 };
@@ -24,6 +25,7 @@ struct CommonTablePlan {
 struct HashedAnyPlan {
   Expressions probes;
   Expressions candidates;
+  bool is_null_false = false;  // The test's reader does not tell NULL from false.
 };
 
 // The plans of one statement that its operator tree reaches only through expressions or names.
@@ -43,6 +45,9 @@ types::Value evaluate_any(const Expression& expression, Execution& execution);
 
 // Stores each array element or subquery row of a kAnyElement or kAnyRow in its variables.
 RowStream open_candidate_stream(const Expression& expression, Execution& execution);
+
+// Makes `rows` the result of a write in WITH. Call it before anything reads `table`.
+void store_returned_rows(const CommonTable& table, SpillQueue rows, Execution& execution);
 
 // Starts a new evaluation of the WITH queries that read outer variables.
 struct CommonTableScope {

@@ -4,38 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "sql/executor/operator.h"
+#include "sql/executor/index_range.h"
 
 namespace walshift::sql {
-
-// Supplies values for an index column: one, or one per candidate of the ANY test `any_test`.
-struct KeySource {
-  const Expression* value;
-  const Expression* column;  // The operand with which the statement compares `value`.
-  const Expression* any_test = nullptr;
-};
-
-// An index column equals one of the values of `sources`.
-struct KeyEquality {
-  std::vector<KeySource> sources;
-
-  bool has_single_value() const { return sources.size() == 1 && sources[0].any_test == nullptr; }
-};
-
-struct KeyBound {
-  const Expression* value;
-  bool is_inclusive;
-};
-
-// The part of an index to read. Its expressions do not read the table.
-struct AccessPath {
-  const catalog::Index* index = nullptr;  // Null for the whole table.
-  std::vector<KeyEquality> equalities;    // For the first columns; at most one has several values.
-  std::optional<KeyBound> lower_bound;    // For the column after `equalities`.
-  std::optional<KeyBound> upper_bound;
-  bool is_backward = false;
-  bool has_whole_primary_key = false;  // `equalities` covers the primary key.
-};
 
 // Requires that `path` gives one value for each primary key column. Returns nullopt if one is NULL.
 std::optional<std::string> evaluate_row_key(const catalog::Table& table, const AccessPath& path,
@@ -45,12 +16,21 @@ std::optional<std::string> evaluate_row_key(const catalog::Table& table, const A
 struct TableScan {
   const FromItem* item;
   AccessPath path;
-  std::optional<VariableIndex> row_key_variable;  // Receives the key for Transaction::lock_row.
+  std::optional<VariableIndex> row_key_variable;  // Receives the key for RowLocker::lock_row.
   types::ColumnMask unused_columns = 0;
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
   bool extend_pipeline(Pipeline& pipeline) const;
+};
+
+// Reads, once each and in key order, those rows of `table_scan` that one of `paths` selects.
+struct IndexUnion {
+  TableScan table_scan;  // Of the whole table.
+  std::vector<AccessPath> paths;
+
+  RowStream open_stream(Execution& execution) const;
+  void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
 }  // namespace walshift::sql

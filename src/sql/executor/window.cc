@@ -6,6 +6,8 @@
 #include "runtime/task.h"
 #include "sql/executor/computed_key.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/frame_aggregator.h"
+#include "sql/executor/row_spool.h"
 #include "sql/executor/sorter.h"
 
 namespace walshift::sql {
@@ -51,18 +53,31 @@ Value make_fraction(int64_t numerator, int64_t denominator) {
   return Value::from_float(static_cast<double>(numerator) / static_cast<double>(denominator));
 }
 
-struct Partition {
-  explicit Partition(Execution& execution) : rows(execution, "a window partition") {}
+// As in PostgreSQL, each frame evaluates volatile arguments anew and adds floats in row order.
+bool can_aggregate_in_parts(const WindowCall& call) {
+  const std::string& name = call.call.function->name;
+  return (!types::is_float_type(call.call.type.oid) || name == "min" || name == "max") &&
+         !is_volatile(call.call) && !(call.filter && is_volatile(*call.filter));
+}
 
-  RowBuffer rows;
+struct Partition {
+  explicit Partition(Execution& execution) : rows(execution) {}
+
+  RowSpool rows;
   std::vector<bool> is_peer;  // Whether each row has the same sort key as the row before it.
 };
 
 // Computes one window call for the rows of one partition, in order.
 class PartitionEvaluator {
  public:
+<<<<<<< HEAD
   PartitionEvaluator(const Window& window, const WindowCall& call, const Partition& partition,
                      Execution& execution)
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  PartitionEvaluator(const Window& window, const Partition& partition, Execution& execution)
+=======
+  PartitionEvaluator(const Window& window, Partition& partition, Execution& execution)
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       : window_(window),
         call_(call),
         rows_(partition.rows),
@@ -88,7 +103,7 @@ class PartitionEvaluator {
  private:
   void load_row(int64_t index) {
     runtime::yield_if_due();
-    execution_.restore_variables(window_.saved_variables, rows_[index]);
+    execution_.restore_variables(window_.saved_variables, rows_.read_row(index));
   }
 
   Value evaluate_argument(size_t argument_index, int64_t row_index) {
@@ -127,6 +142,8 @@ class PartitionEvaluator {
         return make_fraction(peer_begin_, std::max<int64_t>(std::ssize(rows_) - 1, 1));
       case WindowFunction::kCumulativeDistribution:
         return make_fraction(peer_end_, std::ssize(rows_));
+      case WindowFunction::kTile:
+        return compute_bucket();
       case WindowFunction::kLag:
         return read_relative_row(-1);
       case WindowFunction::kLead:
@@ -139,6 +156,24 @@ class PartitionEvaluator {
     log_fatal("invalid window function {}", static_cast<int>(call_.function));
   }
 
+  // The first buckets have one more row than the others.
+  Value compute_bucket() {
+    if (current_ == 0) {
+      bucket_count_ = evaluate_argument(0, current_);
+    }
+    if (bucket_count_.is_null()) {
+      return {};
+    }
+    if (bucket_count_.get_integer() <= 0) {
+      constexpr SqlState kInvalidArgumentForNtile = "22014";
+      throw Error(kInvalidArgumentForNtile, "argument of ntile must be greater than zero");
+    }
+    const auto [size, large_count] = std::div(std::ssize(rows_), bucket_count_.get_integer());
+    const bool is_large = current_ < large_count * (size + 1);
+    return Value::from_integer(
+        1 + (is_large ? current_ / (size + 1) : (current_ - large_count) / size));
+  }
+
   Value read_relative_row(int64_t direction) {
     const Value offset = evaluate_argument(1, current_);
     if (offset.is_null()) {
@@ -149,15 +184,27 @@ class PartitionEvaluator {
                                                    : evaluate_argument(2, current_);
   }
 
-  // An accumulator cannot remove rows, so it restarts whenever the start of the range moves.
   Value aggregate_rows(int64_t begin, int64_t end) {
+<<<<<<< HEAD
     if (!accumulator_ || begin != aggregated_begin_) {
       accumulator_ = call_.call.function->make_accumulator();
       accumulator_memory_.release_all();
       aggregated_begin_ = aggregated_end_ = begin;
     } else if (end == aggregated_end_) {
       return aggregate_result_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    if (!accumulator_ || begin != aggregated_begin_) {
+      accumulator_ = call_.call.function->make_accumulator();
+      aggregated_begin_ = aggregated_end_ = begin;
+    } else if (end == aggregated_end_) {
+      return aggregate_result_;
+=======
+    if (!aggregator_) {
+      aggregator_.emplace(*call_.call.function, can_aggregate_in_parts(call_),
+                          [this](Accumulator& target, int64_t index) { add_row(target, index); });
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
+<<<<<<< HEAD
     for (; aggregated_end_ < end; ++aggregated_end_) {
       load_row(aggregated_end_);
       if (evaluate_condition(call_.filter, execution_)) {
@@ -168,15 +215,30 @@ class PartitionEvaluator {
           accumulator_->add_row(arguments.get_call());
           accumulator_memory_.add_bytes(accumulator_->take_size_increase());
         }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    for (; aggregated_end_ < end; ++aggregated_end_) {
+      load_row(aggregated_end_);
+      if (evaluate_condition(call_.filter, execution_)) {
+        if (const CallArguments arguments(call_.call, execution_); !arguments.skips_call()) {
+          accumulator_->add_row(arguments.get_call());
+        }
+=======
+    return aggregator_->aggregate_rows(begin, end);
+  }
+
+  void add_row(Accumulator& accumulator, int64_t index) {
+    load_row(index);
+    if (evaluate_condition(call_.filter, execution_)) {
+      if (const CallArguments arguments(call_.call, execution_); !arguments.skips_call()) {
+        accumulator.add_row(arguments.get_call());
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       }
     }
-    aggregate_result_ = accumulator_->get_result();
-    return aggregate_result_;
   }
 
   const Window& window_;
   const WindowCall& call_;
-  const RowBuffer& rows_;
+  RowSpool& rows_;
   const std::vector<bool>& is_peer_;
   Execution& execution_;
   const int64_t start_offset_;
@@ -185,11 +247,21 @@ class PartitionEvaluator {
   int64_t peer_begin_ = 0;
   int64_t peer_end_ = 0;
   int64_t peer_group_count_ = 0;
+<<<<<<< HEAD
   OperatorMemory accumulator_memory_{execution_, "a window aggregate"};
   std::unique_ptr<Accumulator> accumulator_;
   int64_t aggregated_begin_ = 0;
   int64_t aggregated_end_ = 0;
   Value aggregate_result_;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  std::unique_ptr<Accumulator> accumulator_;
+  int64_t aggregated_begin_ = 0;
+  int64_t aggregated_end_ = 0;
+  Value aggregate_result_;
+=======
+  Value bucket_count_;
+  std::optional<FrameAggregator> aggregator_;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "runtime/task.h"
+#include "sql/binder/statement_body.h"
 #include "sql/functions/function.h"
 #include "types/format.h"
 #include "types/text.h"
@@ -14,7 +15,40 @@ PlanNode Explainer::describe_operator(const Operator& step) {
   PlanNode node;
   step.describe_step(*this, node);
   const auto entry = statistics_.find(&step);
+  // An operator without a node of its own, such as a filter, has described its input.
+  const uint64_t input_row_count = node.statistics.row_count;
   node.statistics = entry == statistics_.end() ? OperatorStatistics() : entry->second;
+  node.removed_row_count += input_row_count - std::min(input_row_count, node.statistics.row_count);
+  node.estimate = step.get_estimate();
+  return node;
+}
+
+PlanNode Explainer::describe_modification(const StatementBody& body, const Operator& root) {
+  const auto* insert = std::get_if<Insert>(&body);
+  const auto* update = std::get_if<Update>(&body);
+  PlanNode node{insert != nullptr   ? "Insert"
+                : update != nullptr ? "Update"
+                                    : "Delete",
+                find_target(body)->table->name};
+  if (root) {
+    node.children.push_back(describe_operator(root));
+  }
+  // The new values are not shown, but formatting them finds their subqueries.
+  if (insert != nullptr) {
+    for (const std::vector<Expression>& row : insert->rows) {
+      for (const Expression& expression : row) {
+        format_expression(expression);
+      }
+    }
+    if (insert->on_conflict) {
+      node.add_property("Conflict Resolution",
+                        insert->on_conflict->assignments.empty() ? "NOTHING" : "UPDATE");
+    }
+  } else if (update != nullptr) {
+    for (const Assignment& assignment : update->assignments) {
+      format_expression(assignment.expression);
+    }
+  }
   return node;
 }
 
@@ -27,9 +61,14 @@ void Explainer::add_subplans(PlanNode& root) {
     }
     const CommonTable* table = std::get<const CommonTable*>(pending_subplans_.front());
     const CommonTablePlan& plan = subplans_.common_tables.at(table);
-    root.children.push_back(plan.recursive_root
-                                ? describe_parent("Recursive Union", plan.root, plan.recursive_root)
-                                : describe_operator(plan.root));
+    if (table->modification) {
+      root.children.push_back(describe_modification(table->modification->body, plan.root));
+      root.children.back().statistics.loop_count = 1;
+    } else {
+      root.children.push_back(
+          plan.recursive_root ? describe_parent("Recursive Union", plan.root, plan.recursive_root)
+                              : describe_operator(plan.root));
+    }
     root.children.back().subplan_name = subplan_names_.at(table);
   }
 }

@@ -25,6 +25,7 @@ class Explainer {
         qualifies_columns_(statement.tables.size() > 1) {}
 
   PlanNode describe_operator(const Operator& step);
+  PlanNode describe_modification(const StatementBody& body, const Operator& root);
 
   // Returns a node of `type` whose children describe `inputs`.
   PlanNode describe_parent(std::string type, const auto&... inputs) {

@@ -6,8 +6,11 @@
 #include "sql/binder/deparse.h"
 #include "sql/executor/aggregate.h"
 #include "sql/executor/join.h"
+#include "sql/executor/merge_append.h"
+#include "sql/executor/merge_join.h"
 #include "sql/executor/relational.h"
 #include "sql/executor/row_lock.h"
+#include "sql/executor/runs.h"
 #include "sql/executor/sources.h"
 #include "sql/executor/window.h"
 #include "sql/explain/explainer.h"
@@ -42,52 +45,75 @@ std::string format_equalities(const Expressions& left, const Expressions& right,
   });
 }
 
-std::string format_index_column(const FromItem& item, const catalog::Index& index, size_t position,
-                                Explainer& explainer) {
-  const auto bound_index = std::ranges::find(item.indexes, &index, &BoundIndex::index);
-  return bound_index != item.indexes.end()
-             ? explainer.format_expression(bound_index->keys[position])
-             : explainer.format_variable(item.variables.first + index.columns[position] - 1);
+std::string format_key_condition(const KeyCondition& condition, Explainer& explainer) {
+  constexpr std::array kSymbols{
+      "= ", "< ", "<= ", "> ", ">= ", "IS NULL", "IS NOT NULL", "~~ ", "^@ "};
+  return fmt::format(
+      "({} {}{})", explainer.format_expression(*condition.operand),
+      kSymbols.at(static_cast<size_t>(condition.test)),
+      condition.value != nullptr ? explainer.format_expression(*condition.value) : "");
+}
+
+// Adds the drivers of `range` to `node`.
+std::string format_range(const IndexRange& range, Explainer& explainer, PlanNode& node) {
+  for (const Operator& driver : range.drivers) {
+    if (PlanNode child = explainer.describe_operator(driver); !child.type.empty()) {
+      node.children.push_back(std::move(child));
+    }
+  }
+  KeyConditions conditions = range.equalities;
+  conditions.insert(conditions.end(), range.bounds.begin(), range.bounds.end());
+  return format_list(conditions.size(), kAnd, [&](size_t index) {
+    return format_key_condition(conditions[index], explainer);
+  });
 }
 
 void describe_access(const FromItem& item, const AccessPath& path, Explainer& explainer,
                      PlanNode& node) {
   explainer.name_table_columns(*item.table, item.variables);
   node.relation_name = item.table->name;
-  if (path.index == nullptr) {
-    return;
-  }
-  node.index_name = path.index->name;
-  const auto format_comparison = [&](size_t position, const char* symbol, const Expression* value) {
-    return fmt::format("({} {} {})", format_index_column(item, *path.index, position, explainer),
-                       symbol, explainer.format_expression(*value));
-  };
-  std::vector<std::string> conditions;
-  for (const KeyEquality& equality : path.equalities) {
-    const std::string text = format_list(equality.sources.size(), " OR ", [&](size_t index) {
-      const KeySource& source = equality.sources[index];
-      return source.any_test != nullptr ? explainer.format_expression(*source.any_test)
-                                        : format_comparison(conditions.size(), "=", source.value);
-    });
-    conditions.push_back(equality.sources.size() > 1 ? "(" + text + ")" : text);
-  }
-  if (const auto& bound = path.lower_bound) {
-    conditions.push_back(
-        format_comparison(path.equalities.size(), bound->is_inclusive ? ">=" : ">", bound->value));
-  }
-  if (const auto& bound = path.upper_bound) {
-    conditions.push_back(
-        format_comparison(path.equalities.size(), bound->is_inclusive ? "<=" : "<", bound->value));
-  }
-  node.add_property("Index Cond", fmt::to_string(fmt::join(conditions, kAnd)));
+  node.index_name = path.index != nullptr ? path.index->name : "";
+  node.add_property("Index Cond", format_list(path.ranges.size(), " OR ", [&](size_t index) {
+                      return format_range(path.ranges[index], explainer, node);
+                    }));
 }
 
 }  // namespace
 
 void TableScan::describe_step(Explainer& explainer, PlanNode& node) const {
-  node.type = path.index == nullptr ? "Seq Scan" : "Index Scan";
+  node.type = path.is_index_only ? "Index Only Scan" : path.index ? "Index Scan" : "Seq Scan";
   node.type += path.is_backward ? " Backward" : "";
   describe_access(*item, path, explainer, node);
+}
+
+void IndexUnion::describe_step(Explainer& explainer, PlanNode& node) const {
+  node = {"Index Union", table_scan.item->table->name};
+  std::vector<std::string> names;
+  std::vector<std::string> conditions;
+  for (const AccessPath& path : paths) {
+    PlanNode scan;
+    describe_access(*table_scan.item, path, explainer, scan);
+    conditions.push_back(scan.properties[0].second);
+    names.push_back(types::quote_identifier(scan.index_name));
+    std::ranges::move(scan.children, std::back_inserter(node.children));
+  }
+  node.add_property("Indexes", fmt::to_string(fmt::join(names, ", ")));
+  node.add_property("Index Cond", fmt::to_string(fmt::join(conditions, " OR ")));
+}
+
+// The index condition shows the array or subquery, so the node stays empty.
+void CandidateScan::describe_step(Explainer& explainer, PlanNode&) const {
+  explainer.format_expression(*any_test);
+}
+
+void RunScan::describe_step(Explainer& explainer, PlanNode& node) const {
+  node.children.push_back(explainer.describe_operator(source->input));
+}
+
+void ForEachRun::describe_step(Explainer& explainer, PlanNode& node) const {
+  node = explainer.describe_operator(body);
+  node.type = node.type == "Sort" ? "Incremental Sort" : "GroupAggregate";
+  node.children = std::exchange(node.children[0].children, {});
 }
 
 void LockByKey::describe_step(Explainer& explainer, PlanNode& node) const {
@@ -197,6 +223,12 @@ void SetOperation::describe_step(Explainer& explainer, PlanNode& node) const {
   explainer.name_columns(item->query->outputs, item->variables);
 }
 
+void MergeAppend::describe_step(Explainer& explainer, PlanNode& node) const {
+  operation.describe_step(explainer, node);
+  node.type = "Merge Append";
+  node.add_property("Sort Key", format_keys(keys, explainer));
+}
+
 void Aggregate::describe_step(Explainer& explainer, PlanNode& node) const {
   node = explainer.describe_parent(group_keys.empty() ? "Aggregate" : "HashAggregate", input);
   const auto describe_key = [&](size_t index) {
@@ -225,8 +257,18 @@ void NestedLoopJoin::describe_step(Explainer& explainer, PlanNode& node) const {
 void HashJoin::describe_step(Explainer& explainer, PlanNode& node) const {
   constexpr std::array kNames{"Hash Join", "Hash Left Join", "Hash Right Join", "Hash Full Join"};
   node = explainer.describe_parent(kNames.at(static_cast<size_t>(kind)), left, right);
+  if (output != Output::kPairs) {
+    node.type = fmt::format("Hash {}{} Join", preserves_right() ? "Right " : "",
+                            output == Output::kMatched ? "Semi" : "Anti");
+  }
   node.add_property("Hash Cond", format_equalities(left_keys, right_keys, explainer));
   node.add_property("Join Filter", explainer.format_expressions(conditions, kAnd));
+}
+
+void MergeSemiJoin::describe_step(Explainer& explainer, PlanNode& node) const {
+  node =
+      explainer.describe_parent(is_anti_join ? "Merge Anti Join" : "Merge Semi Join", left, right);
+  node.add_property("Merge Cond", format_equalities({left_key}, {right_key}, explainer));
 }
 
 void CachedLookup::describe_step(Explainer& explainer, PlanNode& node) const {

@@ -30,6 +30,13 @@ ExplainOptions get_child_options(const ExplainOptions& options) {
   return options.has_child_statistics ? options : ExplainOptions();
 }
 
+// Returns the average over the loops, or 0 if it must not be shown.
+double count_removed_rows(const PlanNode& node, const ExplainOptions& options) {
+  return options.analyzes && options.has_child_statistics
+             ? static_cast<double>(node.removed_row_count) / LoopAverages(node.statistics).divisor
+             : 0;
+}
+
 std::string format_heading(const PlanNode& node, const ExplainOptions& options) {
   std::string text = node.type;
   if (!node.index_name.empty()) {
@@ -37,6 +44,10 @@ std::string format_heading(const PlanNode& node, const ExplainOptions& options) 
   }
   if (!node.relation_name.empty()) {
     text += " on " + types::quote_identifier(node.relation_name);
+  }
+  if (const std::optional<Estimate>& estimate = node.estimate; options.has_costs && estimate) {
+    text += fmt::format("  (cost={:.2f}..{:.2f} rows={:.0f})", estimate->startup_cost,
+                        estimate->total_cost, std::max(estimate->row_count, 1.0));
   }
   if (!options.analyzes) {
     return text;
@@ -69,6 +80,9 @@ void append_lines(std::vector<types::Row>& lines, const PlanNode& node,
   for (const auto& [name, value] : node.properties) {
     append_line(fmt::format("{}: {}", name, value));
   }
+  if (const double count = count_removed_rows(node, options); count > 0) {
+    append_line(fmt::format("Rows Removed by Filter: {:.0f}", count));
+  }
   for (const PlanNode& child : node.children) {
     append_lines(lines, child, get_child_options(options), indentation);
   }
@@ -89,6 +103,11 @@ void append_json(std::string& output, const PlanNode& node, const ExplainOptions
   for (const auto& [name, value] : node.properties) {
     append_member(name, value);
   }
+  if (const std::optional<Estimate>& estimate = node.estimate; options.has_costs && estimate) {
+    output += fmt::format(R"(, "Startup Cost": {:.2f}, "Total Cost": {:.2f}, "Plan Rows": {:.0f})",
+                          estimate->startup_cost, estimate->total_cost,
+                          std::max(estimate->row_count, 1.0));
+  }
   const LoopAverages averages(node.statistics);
   if (options.has_timing) {
     output += fmt::format(R"(, "Actual Startup Time": {:.3f}, "Actual Total Time": {:.3f})",
@@ -97,6 +116,9 @@ void append_json(std::string& output, const PlanNode& node, const ExplainOptions
   if (options.analyzes) {
     output += fmt::format(R"(, "Actual Rows": {:.2f}, "Actual Loops": {})", averages.row_count,
                           node.statistics.loop_count);
+  }
+  if (const double count = count_removed_rows(node, options); count > 0) {
+    output += fmt::format(R"(, "Rows Removed by Filter": {:.2f})", count);
   }
   const char* separator = R"(, "Plans": [)";
   for (const PlanNode& child : node.children) {
@@ -112,7 +134,7 @@ std::optional<ExplainOptions> parse_explain_options(const Node& statement) {
   if (!statement.has_type("ExplainStmt")) {
     return std::nullopt;
   }
-  ExplainOptions options;
+  ExplainOptions options{.has_costs = true};
   std::optional<bool> has_timing;
   std::optional<bool> has_summary;
   for (const Node& option : statement["options"]) {
@@ -129,8 +151,10 @@ std::optional<ExplainOptions> parse_explain_options(const Node& statement) {
       has_timing = read_boolean_option(name, option["arg"]);
     } else if (name == "summary") {
       has_summary = read_boolean_option(name, option["arg"]);
-    } else if (name != "costs" && name != "verbose" && name != "buffers" && name != "settings" &&
-               name != "wal" && name != "memory" && name != "generic_plan" && name != "serialize") {
+    } else if (name == "costs") {
+      options.has_costs = read_boolean_option(name, option["arg"]);
+    } else if (name != "verbose" && name != "buffers" && name != "settings" && name != "wal" &&
+               name != "memory" && name != "generic_plan" && name != "serialize") {
       throw Error(sql_state::kSyntaxError, "unrecognized EXPLAIN option \"{}\"", name);
     } else if (read_boolean_option(name, option["arg"])) {
       throw_unsupported(fmt::format("EXPLAIN option \"{}\"", name));

@@ -12,6 +12,7 @@ namespace walshift::sql {
 
 struct ExplainOptions {
   bool analyzes = false;
+  bool has_costs = false;
   bool has_timing = false;
   bool has_summary = false;
   bool is_json = false;
@@ -31,7 +32,9 @@ struct PlanNode {
   std::string subplan_name;
   std::vector<std::pair<std::string, std::string>> properties;
   std::vector<PlanNode> children;
+  std::optional<Estimate> estimate;
   OperatorStatistics statistics;
+  uint64_t removed_row_count = 0;  // By the node's filter.
 };
 
 // Returns a row for each line of text, or one row of JSON.

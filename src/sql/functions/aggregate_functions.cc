@@ -305,6 +305,13 @@ class ArrayAccumulator : public Accumulator {
   std::vector<Value> elements_;
 };
 
+// Catalog queries aggregate arrays over relations that have no rows here, such as pg_inherits.
+class NestedArrayAccumulator : public Accumulator {
+ public:
+  void add_row(const FunctionCall&) override { throw_unsupported("a multidimensional array"); }
+  Value get_result() const override { return {}; }
+};
+
 template <typename Implementation, bool kIsStrict = true>
 void add_aggregate(FunctionRegistry& registry, const char* name,
                    std::vector<FunctionParameter> parameters, Oid result_type, auto... arguments) {
@@ -350,7 +357,8 @@ void add_aggregate_functions(FunctionRegistry& registry) {
   }
   add_aggregate<StringAccumulator, false>(registry, "string_agg", {kText, kText}, kText);
   add_aggregate<StringAccumulator, false>(registry, "string_agg", {kBytea, kBytea}, kBytea);
-  add_aggregate<ArrayAccumulator, false>(registry, "array_agg", {kAnyElement}, kAnyArray);
+  add_aggregate<ArrayAccumulator, false>(registry, "array_agg", {kAnyNonArray}, kAnyArray);
+  add_aggregate<NestedArrayAccumulator, false>(registry, "array_agg", {kAnyArray}, kAnyArray);
   constexpr std::pair<const char*, VarianceOptions> kVarianceFunctions[] = {
       {"variance", {true, false}}, {"var_samp", {true, false}},   {"var_pop", {false, false}},
       {"stddev", {true, true}},    {"stddev_samp", {true, true}}, {"stddev_pop", {false, true}}};

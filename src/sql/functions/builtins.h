@@ -15,6 +15,7 @@ void add_datetime_constructors(FunctionRegistry& registry);
 void add_datetime_field_functions(FunctionRegistry& registry);
 void add_datetime_formatting(FunctionRegistry& registry);
 void add_datetime_functions(FunctionRegistry& registry);
+void add_digest_functions(FunctionRegistry& registry);
 void add_enum_functions(FunctionRegistry& registry);
 void add_hash_functions(FunctionRegistry& registry);
 void add_json_constructors(FunctionRegistry& registry);

@@ -1,7 +1,5 @@
 #include <absl/strings/escaping.h>
-#include <openssl/evp.h>
 
-#include "common/crypto.h"
 #include "common/error.h"
 #include "sql/functions/builtins.h"
 #include "types/byte_loops.h"
@@ -14,30 +12,6 @@ namespace walshift::sql {
 namespace {
 
 using namespace types;
-
-void add_digest_function(FunctionRegistry& registry, const char* name, Oid input_type,
-                         Oid result_type) {
-  // OpenSSL takes a global lock to look up an algorithm, so that happens once.
-  const std::shared_ptr<EVP_MD> algorithm(EVP_MD_fetch(nullptr, name, nullptr), EVP_MD_free);
-  registry.add_scalar(name, {input_type}, result_type, [=](const FunctionCall& call) {
-    const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(),
-                                                                          EVP_MD_CTX_free);
-    const auto check_result = [&](int result) {
-      if (result != 1) {
-        throw Error(sql_state::kInternalError, "could not compute {} hash", name);
-      }
-    };
-    check_result(EVP_DigestInit_ex(context.get(), algorithm.get(), nullptr));
-    visit_blocks(call[0].get_bytes(), [&](std::string_view block) {
-      check_result(EVP_DigestUpdate(context.get(), block.data(), block.size()));
-    });
-    unsigned char buffer[EVP_MAX_MD_SIZE];
-    unsigned size = 0;
-    check_result(EVP_DigestFinal_ex(context.get(), buffer, &size));
-    const std::string_view digest(reinterpret_cast<const char*>(buffer), size);
-    return result_type == kText ? Value::from_text(encode_hex(digest)) : Value::from_bytes(digest);
-  });
-}
 
 std::string encode_base64(std::string_view bytes) {
   constexpr size_t kBytesPerLine = 57;
@@ -101,21 +75,9 @@ size_t get_byte_index(const FunctionCall& call) {
   return index;
 }
 
-Value generate_random_uuid(const FunctionCall&) {
-  std::string bytes = generate_random_bytes(16);
-  // The version and variant fields of RFC 9562.
-  bytes[6] = static_cast<char>((bytes[6] & 0x0F) | 0x40);
-  bytes[8] = static_cast<char>((bytes[8] & 0x3F) | 0x80);
-  return Value::from_bytes(bytes);
-}
-
 }  // namespace
 
 void add_bytea_functions(FunctionRegistry& registry) {
-  add_digest_function(registry, "md5", kText, kText);
-  add_digest_function(registry, "md5", kBytea, kText);
-  add_digest_function(registry, "sha256", kBytea, kBytea);
-  add_digest_function(registry, "sha512", kBytea, kBytea);
   registry.add_scalar("encode", {kBytea, kText}, kText, [](const FunctionCall& call) {
     check_new_value_size(std::min(2 * call[0].get_bytes().size(), kMaxValueSize));
     return Value::from_text(get_codec(call[1]).encode(call[0].get_bytes()));
@@ -139,7 +101,6 @@ void add_bytea_functions(FunctionRegistry& registry) {
     return Value::from_integer(
         static_cast<int64_t>(find_substring(call[0].get_bytes(), call[1].get_bytes()) + 1));
   });
-  registry.add_scalar("gen_random_uuid", {}, kUuid, generate_random_uuid, Volatility::kVolatile);
 }
 
 }  // namespace walshift::sql

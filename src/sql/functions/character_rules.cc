@@ -4,7 +4,6 @@
 #include <unicode/uchar.h>
 
 #include <boost/locale/utf.hpp>
-#include <mutex>
 #include <numeric>
 #include <vector>
 

@@ -15,6 +15,10 @@ inline constexpr Oid kFirstFunctionOid = 7000;
 // Returns PostgreSQL's pg_type.typinput, by which drivers recognize arrays. It cannot be called.
 Oid get_input_function_oid(const types::TypeInfo& type);
 
+// The same for typoutput, typreceive and typsend, by whose names drivers choose a codec.
+enum class FormatFunction { kOutput, kReceive, kSend };
+Oid get_format_function_oid(const types::TypeInfo& type, FormatFunction kind);
+
 // Returns nullptr unless pg_proc has `oid`.
 const Function* find_function_by_oid(const FunctionRegistry& registry, Oid oid);
 
@@ -22,5 +26,9 @@ std::optional<std::string> find_function_name(const FunctionRegistry& registry, 
 
 // Throws 42883, or 42725 for an overloaded name.
 Oid resolve_function_name(const FunctionRegistry& registry, std::string_view name);
+
+// The text of a regprocedure, such as "lower(text)". The second function throws 22P02 or 42883.
+std::optional<std::string> find_function_signature(const FunctionRegistry& registry, Oid oid);
+Oid resolve_function_signature(const FunctionRegistry& registry, std::string_view signature);
 
 }  // namespace walshift::sql

@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "common/error.h"
 #include "runtime/task.h"
@@ -53,20 +54,25 @@ bool is_valid_index(std::optional<int64_t> index, const Members& members) {
 }
 
 // `step` is a key, of which the last duplicate counts, or an array index.
-std::optional<std::string_view> find_member(std::string_view json, const Value& step) {
+std::optional<std::string_view> find_member(std::string_view json, const Value& step,
+                                            bool has_unique_keys) {
   JsonMemberReader reader(json);
   if (get_json_kind(json) == JsonKind::kObject) {
     std::optional<std::string_view> result;
     while (const auto member = reader.read_member()) {
       result = member->key == step.get_text() ? member->json : result;
+      if (result && has_unique_keys) {
+        break;
+      }
     }
     return result;
   }
-  std::optional<JsonMember> member;
-  for (int64_t count = parse_array_index(step, json).value_or(-1);
-       count >= 0 && (member = reader.read_member());) {
-    --count;
+  const int64_t index = parse_array_index(step, json).value_or(-1);
+  if (index < 0) {
+    return std::nullopt;
   }
+  reader.skip_members(index);
+  const std::optional<JsonMember> member = reader.read_member();
   return member ? std::optional(member->json) : std::nullopt;
 }
 
@@ -92,7 +98,9 @@ Value extract_path(const FunctionCall& call, std::span<const Value> path) {
   check_unicode_escapes(call);
   std::string_view json = call[0].get_text();
   for (const Value& step : path) {
-    const auto member = step.is_null() ? std::nullopt : find_member(json, step);
+    const auto member = step.is_null()
+                            ? std::nullopt
+                            : find_member(json, step, call.argument_types[0].oid == kJsonb);
     if (!member) {
       return {};
     }
@@ -211,8 +219,23 @@ bool contains_nested(std::string_view json, std::string_view part) {
   return missing_scalars.empty();
 }
 
+// Rejects most containers without parsing them. jsonb spells each string in only one way, so the
+// text between the last two quotes of `part` must occur in `json`.
+bool lacks_last_string(std::string_view json, std::string_view part) {
+  constexpr size_t kMaxSearchedSize = size_t{64} << 10;  // The search does not yield.
+  const size_t last_offset = part.rfind('"');
+  if (last_offset == std::string_view::npos || json.size() > kMaxSearchedSize) {
+    return false;
+  }
+  const size_t offset = part.rfind('"', last_offset - 1);
+  return memmem(json.data(), json.size(), &part[offset], last_offset + 1 - offset) == nullptr;
+}
+
 // Only at the top level does an array contain a scalar.
 Value test_containment(const Value& container, const Value& part) {
+  if (lacks_last_string(container.get_text(), part.get_text())) {
+    return Value::from_bool(false);
+  }
   const bool is_element_test = get_json_kind(container.get_text()) == JsonKind::kArray &&
                                !is_json_container(part.get_text());
   return Value::from_bool(

@@ -25,7 +25,13 @@ Oid CatalogNameResolver::find_relation_oid(std::string_view schema_name,
 }
 
 Oid CatalogNameResolver::resolve_object_name(Oid alias_type, std::string_view name) const {
-  const std::vector<std::string> names = types::split_identifiers(name);
+  if (alias_type == types::kRegprocedure) {
+    return resolve_function_signature(session_.get_functions(), name);
+  }
+  std::vector<std::string> names = types::split_identifiers(name);
+  if (names.size() == 3 && names[0] == session_.get_database_name()) {
+    names.erase(names.begin());
+  }
   if (alias_type == types::kRegnamespace && names.size() == 1) {
     if (const auto* schema = session_.get_transaction().get_catalog()->find_schema(names[0])) {
       return schema->oid;
@@ -90,6 +96,9 @@ std::optional<std::string> CatalogNameResolver::find_object_name(Oid alias_type,
   }
   if (alias_type == types::kRegproc) {
     return find_function_name(session_.get_functions(), oid);
+  }
+  if (alias_type == types::kRegprocedure) {
+    return find_function_signature(session_.get_functions(), oid);
   }
   if (alias_type != types::kRegclass) {
     return std::nullopt;

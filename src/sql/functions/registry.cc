@@ -110,6 +110,7 @@ FunctionRegistry::FunctionRegistry() {
   add_datetime_formatting(*this);
   add_datetime_functions(*this);
   add_enum_functions(*this);
+  add_digest_functions(*this);
   add_hash_functions(*this);
   add_json_constructors(*this);
   add_json_functions(*this);
@@ -134,7 +135,7 @@ void FunctionRegistry::add_function(Function function) {
   // A side effect can outlast the transaction, so it must not derive from an unconfirmed commit.
   if (may_have_side_effects(function)) {
     prepend_step(function, [](const FunctionCall& call) {
-      call.session.get_transaction().wait_for_dependencies();
+      call.session.get_transaction().get_visibility().wait_for_dependencies();
     });
   }
   if (function.is_variadic) {

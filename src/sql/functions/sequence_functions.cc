@@ -1,8 +1,10 @@
 #include "sql/functions/sequence_functions.h"
 
 #include "catalog/catalog.h"
+#include "sql/access/privileges.h"
 #include "sql/functions/builtins.h"
 #include "sql/session_context.h"
+#include "transaction/counters.h"
 #include "transaction/transaction.h"
 #include "types/format.h"
 
@@ -35,7 +37,7 @@ class SequenceArgument {
 
 Value advance_sequence(const FunctionCall& call) {
   const SequenceArgument sequence(call);
-  const int64_t value = call.session.get_transaction().advance_sequence(*sequence);
+  const int64_t value = call.session.get_transaction().get_sequences().advance_sequence(*sequence);
   SequenceValues& values = call.session.get_sequence_values();
   values.current_values[sequence->oid] = value;
   values.last_advanced_oid = sequence->oid;
@@ -44,7 +46,8 @@ Value advance_sequence(const FunctionCall& call) {
 
 Value set_sequence(const FunctionCall& call) {
   const SequenceArgument sequence(call);
-  call.session.get_transaction().set_sequence(*sequence, call[1].get_integer(), call[2].get_bool());
+  call.session.get_transaction().get_sequences().set_sequence(*sequence, call[1].get_integer(),
+                                                              call[2].get_bool());
   if (call[2].get_bool()) {
     call.session.get_sequence_values().current_values[sequence->oid] = call[1].get_integer();
   }
@@ -71,6 +74,14 @@ Value get_last_value(const FunctionCall& call) {
   return Value::from_integer(values.current_values.at(values.last_advanced_oid));
 }
 
+RowGenerator generate_sequence_row(const FunctionCall& call) {
+  const SequenceArgument sequence(call);
+  Authorizer(call.session).check_relation_access(sequence->oid, privilege::kSelect);
+  const auto [last_value, is_called] = read_sequence_state(call.session, sequence->oid);
+  return make_row_generator(
+      {{Value::from_integer(last_value), Value::from_integer(0), Value::from_bool(is_called)}});
+}
+
 }  // namespace
 
 const Function& get_identity_function() {
@@ -80,6 +91,34 @@ const Function& get_identity_function() {
                                  .volatility = Volatility::kVolatile,
                                  .evaluate = advance_sequence};
   return function;
+}
+
+const Function& get_sequence_row_function() {
+  static const Function function{
+      .name = "read_sequence",
+      .parameters = {kOid},
+      .output_columns = {{"last_value", kInt8}, {"log_cnt", kInt8}, {"is_called", kBool}},
+      .volatility = Volatility::kVolatile,
+      .generate = generate_sequence_row};
+  return function;
+}
+
+SequenceState read_sequence_state(SessionContext& session, Oid sequence_oid) {
+  transaction::Transaction& transaction = session.get_transaction();
+  const auto copy_newest_definition = [&] {
+    const catalog::CatalogPtr catalog = transaction.get_newest_catalog();
+    if (const catalog::Sequence* sequence = catalog->find_sequence(sequence_oid)) {
+      return *sequence;
+    }
+    throw Error(sql_state::kUndefinedTable, "sequence with OID {} has been dropped", sequence_oid);
+  };
+  while (true) {
+    const catalog::Sequence sequence = copy_newest_definition();
+    const auto [value, is_called] = transaction.get_sequences().read_position(sequence);
+    if (copy_newest_definition().counter_id == sequence.counter_id) {
+      return {value, is_called};
+    }
+  }
 }
 
 void add_sequence_functions(FunctionRegistry& registry) {

@@ -104,7 +104,8 @@ void add_system_functions(FunctionRegistry& registry) {
     return Value::from_integer(call.session.get_process_id());
   });
   const auto get_xid = [](const FunctionCall& call) {
-    return Value::from_integer(static_cast<int64_t>(call.session.get_transaction().get_xid()));
+    return Value::from_integer(
+        static_cast<int64_t>(call.session.get_transaction().get_context().get_xid()));
   };
   add_stable("txid_current", {}, kInt8, get_xid);
   add_stable("pg_current_xact_id", {}, kXid8, get_xid);

@@ -4,17 +4,27 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <array>
 
 namespace walshift::sql {
 namespace {
 
-bool is_word_start(char character) {
-  return absl::ascii_isalpha(character) || character == '_' || !absl::ascii_isascii(character);
+constexpr bool is_word_start(unsigned char character) {
+  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
+         character == '_' || character >= 0x80;
 }
 
-bool is_word_part(char character) {
-  return is_word_start(character) || absl::ascii_isdigit(character);
+constexpr bool is_word_part(unsigned char character) {
+  return is_word_start(character) || (character >= '0' && character <= '9');
 }
+
+constexpr auto kIsIdentifierPart = [] {
+  std::array<bool, 256> table{};
+  for (size_t character = 0; character < table.size(); ++character) {
+    table[character] = is_word_part(character) || character == '$';
+  }
+  return table;
+}();
 
 // The tokens between a pair of brackets, or between CASE and END. Each token can add one tree
 // level, but the terms of a list, an AND, an OR or a CASE are siblings.
@@ -56,10 +66,9 @@ struct Group {
 
 }  // namespace
 
-bool Token::is_keyword(std::string_view keyword) const {
-  return kind == TokenKind::kWord && std::ranges::equal(text, keyword, {}, [](char character) {
-           return absl::ascii_tolower(character);
-         });
+bool Token::has_letters_of(std::string_view keyword) const {
+  return std::ranges::equal(text, keyword, {},
+                            [](char character) { return absl::ascii_tolower(character); });
 }
 
 char Lexer::peek_character(size_t distance) const {
@@ -139,7 +148,7 @@ TokenKind Lexer::skip_token() {
     return TokenKind::kString;
   }
   if (is_word_start(first)) {
-    while (is_word_part(peek_character()) || peek_character() == '$') {
+    while (kIsIdentifierPart[static_cast<unsigned char>(peek_character())]) {
       ++offset_;
     }
     return TokenKind::kWord;
@@ -169,6 +178,24 @@ Token Lexer::read_token() {
   const size_t start_offset = offset_;
   const TokenKind kind = skip_token();
   return {kind, text_.substr(start_offset, offset_ - start_offset)};
+}
+
+std::optional<std::string> unquote_string(std::string_view text) {
+  if (text.size() < 2 || text.front() != '\'' || text.back() != '\'') {
+    return std::nullopt;
+  }
+  const std::string_view body = text.substr(1, text.size() - 2);
+  if (body.find('\'') == std::string_view::npos) {
+    return std::string(body);
+  }
+  std::string value;
+  for (size_t i = 0; i < body.size(); ++i) {
+    if (body[i] == '\'' && (++i == body.size() || body[i] != '\'')) {
+      return std::nullopt;
+    }
+    value += body[i];
+  }
+  return value;
 }
 
 size_t estimate_nesting_depth(std::string_view text, size_t limit) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <optional>
+#include <string>
 #include <string_view>
 
 namespace walshift::sql {
@@ -11,7 +14,16 @@ struct Token {
   std::string_view text;
 
   // `keyword` must be lower case.
-  bool is_keyword(std::string_view keyword) const;
+  bool is_keyword(std::string_view keyword) const {
+    return kind == TokenKind::kWord && text.size() == keyword.size() && has_letters_of(keyword);
+  }
+  bool is_any_keyword(std::initializer_list<std::string_view> keywords) const {
+    return kind == TokenKind::kWord &&
+           std::ranges::any_of(keywords, [this](auto keyword) { return is_keyword(keyword); });
+  }
+
+ private:
+  bool has_letters_of(std::string_view keyword) const;
 };
 
 // Splits SQL text without recursion or allocation. It agrees with PostgreSQL on the extent of
@@ -22,6 +34,7 @@ class Lexer {
   explicit Lexer(std::string_view text) : text_(text) {}
 
   Token read_token();
+  std::string_view get_unread_text() const { return text_.substr(offset_); }
 
  private:
   char peek_character(size_t distance = 0) const;
@@ -35,6 +48,9 @@ class Lexer {
   std::string_view text_;
   size_t offset_ = 0;
 };
+
+// Returns nullopt unless `text` is one complete '...' literal.
+std::optional<std::string> unquote_string(std::string_view text);
 
 // Returns a bound, up to a small constant factor, on the depth of the parse tree of `text`. Stops
 // reading once the result exceeds `limit`.

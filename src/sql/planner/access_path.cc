@@ -1,17 +1,52 @@
 #include "sql/planner/access_path.h"
 
-#include <algorithm>
-#include <tuple>
-
+#include "runtime/task.h"
 #include "sql/binder/implication.h"
+<<<<<<< HEAD
 #include "sql/planner/infallible.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "sql/planner/index_matcher.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::sql {
 namespace {
 
-// Builds the best path through one index.
-class IndexMatcher {
+void substitute_parameters(Expression& expression, PlanInputs& inputs) {
+  const bool is_parameter = expression.kind == ExpressionKind::kParameter ||
+                            (expression.kind == ExpressionKind::kCast &&
+                             expression.arguments[0].kind == ExpressionKind::kParameter);
+  if (const auto value = is_parameter ? inputs.evaluate_value(expression) : std::nullopt) {
+    expression = {.type = expression.type, .value = *value};
+  }
+  for (Expression& argument : expression.arguments) {
+    substitute_parameters(argument, inputs);
+  }
+}
+
+bool has_parameter(const Expression* expression) {
+  return contains_node(
+      *expression, [](const Expression& node) { return node.kind == ExpressionKind::kParameter; });
+}
+
+bool is_implied_with_parameters(const Expression& predicate, const Expressions& conditions,
+                                PlanInputs& inputs) {
+  Expression conjunction{ExpressionKind::kAnd, types::kBool};
+  for (const Expression* condition : conditions) {
+    substitute_parameters(conjunction.arguments.emplace_back(*condition), inputs);
+  }
+  return is_implied(predicate, Expressions{&conjunction});
+}
+
+struct PlannedRange {
+  const IndexMatcher* matcher;
+  RangeMatch match;
+  Estimate estimate;
+};
+
+class ChoiceLister {
  public:
+<<<<<<< HEAD
   IndexMatcher(const FromItem& item, const catalog::Index& index)
       : item_(item), index_(index), table_variables_(make_variable_set(item.variables)) {
     const auto bound = std::ranges::find(item.indexes, &index, &BoundIndex::index);
@@ -32,31 +67,268 @@ class IndexMatcher {
       if (!take_equality(position, choice)) {
         take_bounds(position, choice);
         break;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  IndexMatcher(const FromItem& item, const catalog::Index& index)
+      : item_(item), index_(index), table_variables_(make_variable_set(item.variables)) {
+    const auto bound = std::ranges::find(item.indexes, &index, &BoundIndex::index);
+    bound_ = bound != item.indexes.end() ? &*bound : nullptr;
+  }
+
+  // False for a partial index that could lack a row that satisfies `conditions`.
+  bool has_all_rows(const Expressions& conditions) const {
+    return index_.predicate.empty() ||
+           (bound_ != nullptr && is_implied(*bound_->predicate, conditions));
+  }
+
+  AccessChoice match_index(const Expressions& conditions, const OrderRequest& order) const {
+    AccessChoice choice{.path = {.index = &index_}, .remaining_conditions = conditions};
+    AccessPath& path = choice.path;
+    for (size_t position = 0; position < index_.columns.size(); ++position) {
+      if (!take_equality(position, choice)) {
+        take_bounds(position, choice);
+        break;
+=======
+  ChoiceLister(const FromItem& item, const Conjuncts& conjuncts, const Goal& goal,
+               const VariableSet& read_variables, Estimator& estimator)
+      : item_(item),
+        conjuncts_(conjuncts),
+        order_(goal.order),
+        stops_early_(goal.fraction < 1),
+        read_variables_(read_variables),
+        estimator_(estimator) {
+    for (const catalog::Index* index : item.table->list_indexes()) {
+      if (IndexMatcher matcher(item, *index); index->is_valid && has_all_rows(matcher)) {
+        matchers_.push_back(std::move(matcher));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       }
     }
-    if (index_.is_unique && path.equalities.size() == index_.columns.size()) {
-      choice.selectivity = Selectivity::kUniqueKey;
-      path.has_whole_primary_key = is_primary_key();
-    } else if (!path.equalities.empty()) {
-      choice.selectivity = Selectivity::kEquality;
-    } else if (path.lower_bound || path.upper_bound || !index_.predicate.empty()) {
-      choice.selectivity = Selectivity::kRange;
+  }
+
+  std::vector<AccessChoice> list_choices() {
+    for (const IndexMatcher& matcher : matchers_) {
+      if (RangeMatch match = matcher.match_range(restrictions_.common, {}, 0); match.is_unique) {
+        AccessChoice choice = make_choice({plan_range(matcher, std::move(match))});
+        choice.ordered_key_count = order_.size();
+        choice.has_at_most_one_row = true;
+        return {choice};
+      }
     }
-    if (order.has_limit || is_primary_key() || choice.selectivity != Selectivity::kWholeTable) {
-      choice.provides_order = match_order(order, path);
+    if (order_.empty()) {
+      choices_.push_back({{AccessPath()}, {size_.row_count, cost::kSeek, get_full_scan_cost()}});
+    }
+    for (const IndexMatcher& matcher : matchers_) {
+      add_index_choices(matcher);
+    }
+    for (const Disjunction& disjunction : restrictions_.disjunctions) {
+      add_disjunction_choices(disjunction);
+    }
+    if (order_.empty() && !size_.is_analyzed) {
+      drop_doubtful_table_scan();
+    }
+    return std::move(choices_);
+  }
+
+ private:
+  // Default estimates are too rough to prefer the first choice, the table scan, by a small margin.
+  void drop_doubtful_table_scan() {
+    if (std::ranges::any_of(choices_, [&](const AccessChoice& choice) {
+          return !choice.used_conditions.empty() &&
+                 choice.estimate.total_cost < 2 * get_full_scan_cost();
+        })) {
+      choices_.erase(choices_.begin());
+    }
+  }
+
+  double get_row_cost() const { return cost::kScannedRow + size_.row_size * cost::kScannedByte; }
+  double get_full_scan_cost() const {
+    return cost::kSeek + size_.scanned_row_count * get_row_cost();
+  }
+  bool is_index_only(const IndexMatcher& matcher) const {
+    return !matcher.get_index().is_primary_key() && matcher.covers_variables(read_variables_);
+  }
+
+  // Returns the conditions that share a column with `predicate`.
+  Expressions list_related_conditions(const Expression& predicate) const {
+    const Usage usage(predicate);
+    Expressions conditions;
+    for (const Conjunct& conjunct : conjuncts_) {
+      if (conjunct.reads_any(usage.read_variables) || usage.read_variables.empty()) {
+        conditions.push_back(conjunct.expression);
+      }
+    }
+    return conditions;
+  }
+
+  // False for a partial index that could lack a row that satisfies the conditions.
+  bool has_all_rows(const IndexMatcher& matcher) {
+    const Expression* predicate = matcher.get_predicate();
+    if (predicate == nullptr) {
+      return matcher.get_index().predicate.empty();
+    }
+    const Expressions conditions = list_related_conditions(*predicate);
+    if (is_implied(*predicate, conditions)) {
+      return true;
+    }
+    Expressions subjects = conditions;
+    subjects.push_back(predicate);
+    return std::ranges::any_of(conditions, has_parameter) &&
+           estimator_.test_inputs(subjects, [predicate, conditions](PlanInputs& inputs) {
+             return is_implied_with_parameters(*predicate, conditions, inputs);
+           });
+  }
+
+  double estimate_selectivity(const IndexMatcher& matcher, const RangeMatch& match) {
+    KeyConditions conditions;
+    for (const Restriction* restriction : match.restrictions) {
+      if (restriction->driver == nullptr) {
+        conditions.push_back(restriction->condition);
+      }
+    }
+    double selectivity = estimator_.estimate_selectivity(conditions);
+    for (const MembershipTest* driver : match.drivers) {
+      std::vector<size_t> key_indexes;
+      for (const Restriction* restriction : match.restrictions) {
+        if (restriction->driver == driver) {
+          key_indexes.push_back(restriction->key_index);
+        }
+      }
+      selectivity *= estimator_.estimate_selectivity(*driver, key_indexes);
+    }
+    const Expression* predicate = matcher.get_predicate();
+    return selectivity * (predicate ? estimator_.estimate_selectivity(*predicate, variables_) : 1);
+  }
+
+  PlannedRange plan_range(const IndexMatcher& matcher, RangeMatch match) {
+    runtime::yield_if_due();
+    double range_count = 1;
+    double driver_cost = 0;
+    for (const MembershipTest* driver : match.drivers) {
+      driver_cost += range_count * driver->rows.estimate.total_cost;
+      range_count *= std::max(driver->rows.estimate.row_count, 1.0);
+    }
+    driver_cost += match.drivers.empty() ? 0 : cost::estimate_sort(range_count, range_count);
+
+    // The first rows of an unfiltered index cost the same at any size of the table.
+    const bool is_unfiltered = restrictions_.common.empty() && restrictions_.disjunctions.empty();
+    const bool is_whole_index = match.restrictions.empty() && matcher.get_predicate() == nullptr &&
+                                !(stops_early_ && is_unfiltered && !order_.empty());
+    const double row_count = std::min(size_.row_count * estimate_selectivity(matcher, match),
+                                      match.is_unique ? range_count : INFINITY);
+    // Among ranges that all seem empty, the one with the most conditions is the safest.
+    const double read_count =
+        is_whole_index ? size_.scanned_row_count
+                       : row_count + 1 / (1 + static_cast<double>(match.restrictions.size()));
+    double range_cost = cost::kSeek;
+    double row_cost = get_row_cost();
+    if (!matcher.get_index().is_primary_key()) {
+      row_cost = cost::kIndexEntry + (is_index_only(matcher) ? 0 : cost::kRowLookup + row_cost);
+    } else if (match.is_unique) {
+      range_cost = cost::kRowLookup;
+    }
+    return {&matcher,
+            std::move(match),
+            {row_count, driver_cost + range_cost,
+             driver_cost + range_count * range_cost + read_count * row_cost}};
+  }
+
+  // A list or subquery can cost more than it saves, so each number of them is a choice.
+  void add_index_choices(const IndexMatcher& matcher) {
+    for (size_t driver_count = 0;; ++driver_count) {
+      RangeMatch match = matcher.match_range(restrictions_.common, {}, driver_count);
+      if (match.drivers.size() < driver_count) {
+        return;
+      }
+      if (!match.restrictions.empty() || !order_.empty() || matcher.get_predicate() != nullptr ||
+          is_index_only(matcher)) {
+        add_choice(make_choice({plan_range(matcher, std::move(match))}));
+      }
+    }
+  }
+
+  // Returns nullopt if `alternative` does not narrow the range.
+  std::optional<PlannedRange> plan_alternative(const IndexMatcher& matcher,
+                                               const Alternative& alternative) {
+    const Restrictions& own = alternative.restrictions;
+    RangeMatch match = matcher.match_range(own, restrictions_.common, 1);
+    const bool is_narrowed = std::ranges::any_of(own, [&](const Restriction& restriction) {
+      return std::ranges::count(match.restrictions, &restriction) > 0;
+    });
+    return is_narrowed ? std::optional(plan_range(matcher, std::move(match))) : std::nullopt;
+  }
+
+  // Adds a choice for each index that serves all alternatives, and one with the best index of each.
+  void add_disjunction_choices(const Disjunction& disjunction) {
+    const size_t alternative_count = disjunction.alternatives.size();
+    std::vector<PlannedRange> best_ranges(alternative_count);
+    for (const IndexMatcher& matcher : matchers_) {
+      std::vector<PlannedRange> ranges;
+      for (size_t i = 0; i < alternative_count; ++i) {
+        if (const auto range = plan_alternative(matcher, disjunction.alternatives[i])) {
+          ranges.push_back(*range);
+          if (PlannedRange& best = best_ranges[i];
+              best.matcher == nullptr || range->estimate.total_cost < best.estimate.total_cost) {
+            best = *range;
+          }
+        }
+      }
+      if (ranges.size() == alternative_count) {
+        add_disjunction_choice(disjunction, ranges);
+      }
+    }
+    const auto count_uses = [&](const IndexMatcher* matcher) {
+      return static_cast<size_t>(std::ranges::count(best_ranges, matcher, &PlannedRange::matcher));
+    };
+    if (count_uses(nullptr) == 0 && count_uses(best_ranges[0].matcher) < alternative_count) {
+      add_disjunction_choice(disjunction, best_ranges);
+    }
+  }
+
+  // `ranges` is parallel to the alternatives.
+  void add_disjunction_choice(const Disjunction& disjunction,
+                              const std::vector<PlannedRange>& ranges) {
+    AccessChoice choice = make_choice(ranges);
+    choice.used_conditions.push_back(disjunction.origin);
+    const auto is_exact = [](const Alternative& alternative, const PlannedRange& range) {
+      return std::ranges::all_of(alternative.conditions, [&](const Expression* condition) {
+        return is_enforced(condition, range.match.restrictions);
+      });
+    };
+    if (std::ranges::equal(disjunction.alternatives, ranges, is_exact)) {
+      choice.enforced_conditions.push_back(disjunction.origin);
+    }
+    add_choice(std::move(choice));
+  }
+
+  AccessChoice make_choice(const std::vector<PlannedRange>& ranges) {
+    AccessChoice choice{.estimate = {.row_count = 0}};
+    for (const auto& [matcher, match, estimate] : ranges) {
+      const catalog::Index& index = matcher->get_index();
+      auto path = std::ranges::find(choice.paths, &index, &AccessPath::index);
+      if (path == choice.paths.end()) {
+        path = choice.paths.insert(
+            path, {&index, {}, false, index.is_primary_key(), is_index_only(*matcher)});
+      }
+      path->ranges.push_back(match.range);
+      path->has_whole_primary_key &= match.is_unique;
+      choice.estimate.row_count += estimate.row_count;
+      choice.estimate.startup_cost += estimate.startup_cost;
+      choice.estimate.total_cost += estimate.total_cost;
+    }
+    classify_conditions(ranges, choice);
+    if (Estimate& estimate = choice.estimate; choice.paths.size() > 1) {
+      estimate.startup_cost = estimate.total_cost +=
+          cost::estimate_sort(estimate.row_count, estimate.row_count);
+    } else if (!order_.empty()) {
+      match_order(*ranges[0].matcher, choice);
     }
     return choice;
   }
 
- private:
-  bool is_primary_key() const {
-    return item_.table->primary_key && item_.table->primary_key->oid == index_.oid;
-  }
-
-  bool is_key(const Expression& expression, size_t position) const {
-    if (const catalog::AttributeNumber column = index_.columns[position]) {
-      return is_variable_reference(expression, item_.variables.first + column - 1);
+  void classify_conditions(const std::vector<PlannedRange>& ranges, AccessChoice& choice) const {
+    if (const Expression* predicate = ranges[0].matcher->get_predicate()) {
+      choice.used_conditions = list_related_conditions(*predicate);
     }
+<<<<<<< HEAD
     return bound_ != nullptr &&
            are_expressions_equal(remove_key_preserving_casts(expression),
                                  remove_key_preserving_casts(bound_->keys[position]));
@@ -104,154 +376,107 @@ class IndexMatcher {
           return KeyEquality{{{match->outer, match->inner}}};
         }
         return std::nullopt;
-    }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    return bound_ != nullptr &&
+           are_expressions_equal(remove_key_preserving_casts(expression),
+                                 remove_key_preserving_casts(bound_->keys[position]));
   }
 
-  std::optional<KeyEquality> match_disjunction(const Expression& condition, size_t position,
-                                               bool& is_sufficient) const {
-    KeyEquality result;
-    for (const Expression& operand : condition.arguments) {
-      const auto equality = match_equality(operand, position, is_sufficient);
-      if (!equality) {
-        return std::nullopt;
-      }
-      result.sources.insert(result.sources.end(), equality->sources.begin(),
-                            equality->sources.end());
-    }
-    return result;
+  std::optional<Comparison> match_column(const Expression& condition, size_t position) const {
+    const auto comparison = match_comparison(condition, table_variables_);
+    return comparison && is_key(*comparison->inner, position) ? comparison : std::nullopt;
   }
 
-  std::optional<KeyEquality> match_any_test(const Expression& condition, size_t position,
+  // Returns values of which the key at `position` must have one for `condition` to hold. Clears
+  // `is_sufficient` if the condition can be false even then.
+  std::optional<KeyEquality> match_equality(const Expression& condition, size_t position,
                                             bool& is_sufficient) const {
-    auto equality = match_equality(condition.arguments.back(), position, is_sufficient);
-    if (!equality || !equality->has_single_value()) {
-      return std::nullopt;
+    switch (condition.kind) {
+      case ExpressionKind::kOr:
+        return match_disjunction(condition, position, is_sufficient);
+      case ExpressionKind::kAnd:
+        is_sufficient = false;
+        for (const Expression& operand : condition.arguments) {
+          if (auto equality = match_equality(operand, position, is_sufficient)) {
+            return equality;
+          }
+        }
+        return std::nullopt;
+      case ExpressionKind::kAnyElement:
+      case ExpressionKind::kAnyRow:
+        return match_any_test(condition, position, is_sufficient);
+      default:
+        if (const auto match = match_column(condition, position);
+            match && match->kind == ComparisonKind::kEqual) {
+          return KeyEquality{{{match->outer, match->inner}}};
+        }
+        return std::nullopt;
+=======
+    for (const Restriction* restriction : ranges[0].match.restrictions) {
+      choice.used_conditions.push_back(restriction->origin);
+      if (std::ranges::all_of(ranges, [&](const PlannedRange& range) {
+            return is_enforced(restriction->origin, range.match.restrictions);
+          })) {
+        choice.enforced_conditions.push_back(restriction->origin);
+      }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
-    const Usage candidates = analyze_candidates(condition);
-    if (candidates.is_volatile || candidates.reads_any(table_variables_)) {
-      return std::nullopt;
-    }
-    equality->sources[0].any_test = &condition;
-    return equality;
   }
 
-  // Prefers a condition with a single value to one with a list.
-  bool take_equality(size_t position, AccessChoice& choice) const {
-    const bool allows_list =
-        std::ranges::all_of(choice.path.equalities, &KeyEquality::has_single_value);
-    Expressions& conditions = choice.remaining_conditions;
-    std::optional<KeyEquality> best;
-    auto enforced_condition = conditions.end();
-    for (auto condition = conditions.begin(); condition != conditions.end(); ++condition) {
-      bool is_sufficient = true;
-      auto equality = match_equality(**condition, position, is_sufficient);
-      if (equality && (equality->has_single_value() || (allows_list && !best))) {
-        best = std::move(equality);
-        enforced_condition = is_sufficient ? condition : conditions.end();
+  void match_order(const IndexMatcher& matcher, AccessChoice& choice) const {
+    std::vector<const Restriction*> satisfied;
+    for (const Restriction& restriction : restrictions_.common) {
+      if (!restriction.is_optional ||
+          std::ranges::count(choice.enforced_conditions, restriction.origin) > 0) {
+        satisfied.push_back(&restriction);
       }
     }
-    if (!best) {
-      return false;
+    const OrderMatch match = matcher.match_order(order_, satisfied);
+    choice.ordered_key_count = match.key_count;
+    choice.paths[0].is_backward = match.is_backward;
+    if (match.key_count == order_.size()) {
+      return;
     }
-    if (enforced_condition != conditions.end()) {
-      conditions.erase(enforced_condition);
+    // The consumer's first row needs all rows that tie with it in the ordered keys.
+    double run_count = 1;
+    for (const OrderKey& key : std::span(order_).first(match.key_count)) {
+      run_count *= estimator_.find_distribution(*key.expression).get_distinct_count();
     }
-    choice.path.equalities.push_back(*std::move(best));
-    return true;
+    choice.estimate.startup_cost = choice.estimate.get_cost(1 / run_count);
   }
 
-  void take_bounds(size_t position, AccessChoice& choice) const {
-    using enum ComparisonKind;
-    std::erase_if(choice.remaining_conditions, [&](const Expression* condition) {
-      const auto match = match_column(*condition, position);
-      if (!match || match->kind == kEqual) {
-        return false;
-      }
-      const bool is_lower = match->kind == kGreater || match->kind == kGreaterOrEqual;
-      std::optional<KeyBound>& bound = is_lower ? choice.path.lower_bound : choice.path.upper_bound;
-      if (bound) {
-        return false;
-      }
-      bound = {match->outer, match->kind == kLessOrEqual || match->kind == kGreaterOrEqual};
-      return true;
-    });
-  }
-
-  bool is_constant_column(const Expression& expression, const AccessPath& path) const {
-    for (size_t i = 0; i < path.equalities.size(); ++i) {
-      if (path.equalities[i].has_single_value() && is_key(expression, i)) {
-        return true;
-      }
+  void add_choice(AccessChoice choice) {
+    if (order_.empty() || choice.ordered_key_count > 0) {
+      choices_.push_back(std::move(choice));
     }
-    return false;
-  }
-
-  // Sets the direction of `path` if the index has the requested order.
-  bool match_order(const OrderRequest& order, AccessPath& path) const {
-    const size_t restricted_count =
-        path.equalities.size() + (path.lower_bound || path.upper_bound ? 1 : 0);
-    std::optional<bool> is_backward;
-    size_t position = 0;
-    for (const OrderRequest::Key& key : order.keys) {
-      if (is_constant_column(*key.expression, path)) {
-        continue;
-      }
-      while (position < path.equalities.size() && path.equalities[position].has_single_value()) {
-        ++position;
-      }
-      if (position == index_.columns.size()) {
-        return false;
-      }
-      const catalog::AttributeNumber column = index_.columns[position];
-      const bool can_be_null = (column == 0 || !item_.table->get_column(column).is_not_null) &&
-                               position >= restricted_count;
-      const types::KeyOrder stored_order = index_.get_order(position);
-      const bool is_reversed = key.is_descending != stored_order.is_descending;
-      if (!is_key(*key.expression, position) || is_backward.value_or(is_reversed) != is_reversed ||
-          (can_be_null && (key.nulls_first != stored_order.are_nulls_first) != is_reversed)) {
-        return false;
-      }
-      is_backward = is_reversed;
-      ++position;
-    }
-    path.is_backward = is_backward.value_or(false);
-    return !order.keys.empty();
   }
 
   const FromItem& item_;
-  const catalog::Index& index_;
-  const VariableSet table_variables_;
-  const BoundIndex* bound_;  // Null for an index without expressions.
+  const Conjuncts& conjuncts_;
+  const Order& order_;
+  const bool stops_early_;
+  const VariableSet& read_variables_;
+  Estimator& estimator_;
+  const Estimator::TableSize size_ = estimator_.get_table_size(item_);
+  const VariableSet variables_ = make_variable_set(item_.variables);
+  const TableRestrictions restrictions_ = collect_restrictions(conjuncts_, variables_, estimator_);
+  std::vector<IndexMatcher> matchers_;  // Of the usable indexes.
+  std::vector<AccessChoice> choices_;
 };
-
-// A higher rank is better.
-auto rank_choice(const AccessChoice& choice) {
-  const AccessPath& path = choice.path;
-  const bool is_unique = choice.selectivity == Selectivity::kUniqueKey;
-  return std::tuple(
-      choice.selectivity,
-      is_unique && std::ranges::all_of(path.equalities, &KeyEquality::has_single_value),
-      path.has_whole_primary_key, path.equalities.size(),
-      path.lower_bound.has_value() + path.upper_bound.has_value(), choice.provides_order,
-      path.index != nullptr && !path.index->predicate.empty());
-}
 
 }  // namespace
 
-AccessChoice choose_access_path(const FromItem& item, const Expressions& conditions,
-                                const OrderRequest& order) {
-  AccessChoice best{.remaining_conditions = conditions};
-  for (const catalog::Index* index : item.table->list_indexes()) {
-    const IndexMatcher matcher(item, *index);
-    if (!index->is_valid || !matcher.has_all_rows(conditions)) {
-      continue;
-    }
-    AccessChoice choice = matcher.match_index(conditions, order);
-    if (rank_choice(choice) > rank_choice(best)) {
-      best = std::move(choice);
-    }
-  }
-  return best;
+Conjuncts AccessChoice::remove_enforced(Conjuncts conjuncts) const {
+  std::erase_if(conjuncts, [&](const Conjunct& conjunct) {
+    return std::ranges::count(enforced_conditions, conjunct.expression) > 0;
+  });
+  return conjuncts;
+}
+
+std::vector<AccessChoice> list_access_choices(const FromItem& item, const Conjuncts& conjuncts,
+                                              const Goal& goal, const VariableSet& read_variables,
+                                              Estimator& estimator) {
+  return ChoiceLister(item, conjuncts, goal, read_variables, estimator).list_choices();
 }
 
 }  // namespace walshift::sql

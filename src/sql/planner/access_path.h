@@ -2,37 +2,31 @@
 
 #include <vector>
 
-#include "sql/executor/table_scan.h"
-#include "sql/planner/conditions.h"
+#include "sql/planner/estimator.h"
 
 namespace walshift::sql {
 
-// An order in which the query would like to read a table.
-struct OrderRequest {
-  struct Key {
-    const Expression* expression;
-    bool is_descending;
-    bool nulls_first;
-  };
-
-  std::vector<Key> keys;
-  // Only the first rows are read, so the order is worth one row lookup per secondary index entry.
-  bool has_limit = false;
-};
-
-// How much of a table a path reads, from most to least.
-enum class Selectivity { kWholeTable, kRange, kEquality, kUniqueKey };
-
+// One way to read a table.
 struct AccessChoice {
-  AccessPath path;
-  Selectivity selectivity = Selectivity::kWholeTable;
-  Expressions remaining_conditions;  // Those that `path` does not enforce.
-  bool provides_order = false;
+  std::vector<AccessPath> paths;  // Several for the union of different indexes.
+  Estimate estimate;              // Before any filter.
+  Expressions used_conditions;    // Those that limit what is read.
+  Expressions enforced_conditions;
+  size_t ordered_key_count = 0;
+  bool has_at_most_one_row = false;
+
+  bool uses_condition(const Expression* condition) const {
+    return std::ranges::count(used_conditions, condition) > 0;
+  }
+  Conjuncts remove_enforced(Conjuncts conjuncts) const;
 };
 
-// Chooses the index for the table `item` by rule; there are no statistics. Any variable of
-// `conditions` that is not the table's must be set before the scan opens.
-AccessChoice choose_access_path(const FromItem& item, const Expressions& conditions,
-                                const OrderRequest& order = {});
+// Lists the ways to read the table `item` that provide a prefix of the goal's order, if that is not
+// empty. A lookup of one unique key is listed alone. Any variable of `conjuncts` that is not the
+// table's must be set before the scan opens. `read_variables` includes the columns that the scan
+// must return.
+std::vector<AccessChoice> list_access_choices(const FromItem& item, const Conjuncts& conjuncts,
+                                              const Goal& goal, const VariableSet& read_variables,
+                                              Estimator& estimator);
 
 }  // namespace walshift::sql

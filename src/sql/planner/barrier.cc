@@ -1,7 +1,5 @@
 #include "sql/planner/barrier.h"
 
-#include <absl/algorithm/container.h>
-
 #include <algorithm>
 
 #include "runtime/task.h"
@@ -10,7 +8,7 @@
 namespace walshift::sql {
 namespace {
 
-// The tables and conditions of one view, including those of the views that it joins.
+// The tables of one view, including those of the views that it joins.
 class BarrierAnalyzer {
  public:
   explicit BarrierAnalyzer(const FromItem& barrier) { add_item(barrier, false); }
@@ -21,61 +19,31 @@ class BarrierAnalyzer {
     return collect_fallible_parts(condition, parts) ? std::optional(parts) : std::nullopt;
   }
 
-  // Returns the table that `conditions` and the view's own restrict most narrowly before any join.
-  std::pair<const FromItem*, AccessChoice> choose_first_table(Expressions conditions) {
-    std::erase_if(conditions, [&](const Expression* each) { return !analyze_condition(*each); });
-    conditions.insert(conditions.end(), conditions_.begin(), conditions_.end());
-    std::vector<VariableSet> read_variables;
-    for (const Expression* condition : conditions) {
-      read_variables.push_back(Usage(*condition).read_variables);
-      absl::erase_if(read_variables.back(),
-                     [&](VariableIndex variable) { return !columns_.contains(variable); });
-    }
-    std::pair<const FromItem*, AccessChoice> best{nullptr, {.remaining_conditions = conditions}};
-    for (const FromItem* table : preserved_tables_) {
-      runtime::yield_if_due();
-      const auto is_column = [&](VariableIndex variable) {
-        return variable - table->variables.first < table->variables.count;
-      };
-      Expressions own_conditions;
-      Expressions other_conditions;
-      for (size_t i = 0; i < conditions.size(); ++i) {
-        (absl::c_all_of(read_variables[i], is_column) ? own_conditions : other_conditions)
-            .push_back(conditions[i]);
-      }
-      AccessChoice choice = choose_access_path(*table, own_conditions);
-      if (choice.selectivity > best.second.selectivity) {
-        std::ranges::copy(other_conditions, std::back_inserter(choice.remaining_conditions));
-        best = {table, std::move(choice)};
-      }
-    }
-    return best;
-  }
-
-  // True if the view reaches each table other than `first_table` through an index equality.
-  bool has_only_index_joins(const FromItem* first_table) const {
-    return std::ranges::all_of(inputs_, [&](const FromItem* input) {
-      if (input->kind != FromKind::kTable) {
-        return input->kind == FromKind::kSubquery && !input->query->from;
-      }
-      return input == first_table ||
-             choose_access_path(*input, conditions_).selectivity > Selectivity::kRange;
-    });
+  // Likewise for a condition that can fail itself, such as LIKE, but whose index range cannot.
+  std::optional<BarrierConjuncts> analyze_range(const Expression& condition) {
+    const auto match = match_key_condition(condition, columns_);
+    BarrierConjuncts parts;
+    return match && match->value != nullptr && collect_fallible_parts(*match->operand, parts) &&
+                   collect_fallible_parts(*match->value, parts)
+               ? std::optional(parts)
+               : std::nullopt;
   }
 
  private:
   void add_item(const FromItem& item, bool is_nullable) {
     columns_.merge(make_variable_set(item.variables));
+<<<<<<< HEAD
     if (item.condition && !item.children.empty()) {
       std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(conditions_));
     }
-    for (size_t i = 0; i < item.children.size(); ++i) {
-      add_item(item.children[i],
-               is_nullable || item.join_kind == JoinKind::kFull ||
-                   item.join_kind == (i == 0 ? JoinKind::kRight : JoinKind::kLeft));
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    if (item.condition) {
+      std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(conditions_));
     }
-    if (item.children.empty()) {
-      inputs_.push_back(&item);
+=======
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+    for (size_t i = 0; i < item.children.size(); ++i) {
+      add_item(item.children[i], is_nullable || item.is_nullable_child(i));
     }
     if (item.kind == FromKind::kTable && !is_nullable) {
       preserved_tables_.push_back(&item);
@@ -120,26 +88,55 @@ class BarrierAnalyzer {
     });
   }
 
-  std::vector<const FromItem*> inputs_;
   std::vector<const FromItem*> preserved_tables_;  // Not on the nullable side of an outer join.
-  Expressions conditions_;
   VariableSet columns_;
   VariableSet local_variables_;  // Those that an analyzed condition defines itself.
   StackGuard stack_guard_;
 };
 
+// Any other condition can skip a part that would fail, as in `$1 = 0 OR a = 1 / $1`.
+bool can_evaluate_early(const Expression& condition, const BarrierConjuncts& parts) {
+  const Expression& test = remove_truth_test(condition);
+  const auto is_operand = [&](const Expression* part) {
+    return std::ranges::any_of(test.arguments, [&](const Expression& operand) {
+      return &remove_key_preserving_casts(operand) == part ||
+             operand.kind == ExpressionKind::kArray;
+    });
+  };
+  const bool reads_all_operands = is_comparison(test) || test.kind == ExpressionKind::kAnyElement ||
+                                  test.kind == ExpressionKind::kAnyRow;
+  return (parts.fallible_operands.empty() && parts.fallible_subqueries.empty()) ||
+         (reads_all_operands && std::ranges::all_of(parts.fallible_operands, is_operand));
+}
+
 }  // namespace
 
 BarrierConjuncts split_at_barrier(const FromItem& barrier, Conjuncts conjuncts) {
   BarrierAnalyzer analyzer(barrier);
-  const AccessChoice choice = analyzer.choose_first_table(list_expressions(conjuncts)).second;
   BarrierConjuncts result;
   for (Conjunct& conjunct : conjuncts) {
+<<<<<<< HEAD
     const auto parts = analyzer.analyze_condition(*conjunct.expression);
     // A filter can skip a fallible part, as in `$1 = 0 OR a = 1 / $1`. An index lookup never does.
     if (!parts || ((!parts->fallible_operands.empty() || !parts->fallible_subqueries.empty() ||
                     allocates_value(*conjunct.expression)) &&
                    absl::c_linear_search(choice.remaining_conditions, conjunct.expression))) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    const auto parts = analyzer.analyze_condition(*conjunct.expression);
+    // A filter can skip a fallible part, as in `$1 = 0 OR a = 1 / $1`. An index lookup never does.
+    if (!parts || (!(parts->fallible_operands.empty() && parts->fallible_subqueries.empty()) &&
+                   absl::c_linear_search(choice.remaining_conditions, conjunct.expression))) {
+=======
+    runtime::yield_if_due();
+    auto parts = analyzer.analyze_condition(*conjunct.expression);
+    if (parts && !can_evaluate_early(*conjunct.expression, *parts)) {
+      parts.reset();
+    } else if (!parts && (parts = analyzer.analyze_range(*conjunct.expression))) {
+      result.outside.push_back(conjunct);
+      result.outside.back().is_redundant = conjunct.is_optional = true;
+    }
+    if (!parts) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       result.outside.push_back(std::move(conjunct));
       continue;
     }
@@ -148,12 +145,6 @@ BarrierConjuncts split_at_barrier(const FromItem& barrier, Conjuncts conjuncts) 
     result.inside.push_back(std::move(conjunct));
   }
   return result;
-}
-
-AccessChoice choose_barrier_access(const FromItem& barrier, const Expressions& conditions) {
-  BarrierAnalyzer analyzer(barrier);
-  auto [table, choice] = analyzer.choose_first_table(conditions);
-  return analyzer.has_only_index_joins(table) ? std::move(choice) : AccessChoice();
 }
 
 }  // namespace walshift::sql

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sql/planner/access_path.h"
+#include "sql/planner/key_conditions.h"
 
 // Decides which conditions may be evaluated inside a kBarrier item, on the rows that a view hides.
 // Such a condition must be leakproof: it has no side effect, and cannot fail on any row.
@@ -16,9 +16,5 @@ struct BarrierConjuncts {
 };
 
 BarrierConjuncts split_at_barrier(const FromItem& barrier, Conjuncts conjuncts);
-
-// Returns the index access by which `conditions` restrict the view, or a choice of a whole table if
-// the view would still scan one.
-AccessChoice choose_barrier_access(const FromItem& barrier, const Expressions& conditions);
 
 }  // namespace walshift::sql

@@ -23,6 +23,14 @@ constexpr ComparisonOperator kComparisonOperators[] = {
     {">=", ComparisonKind::kGreaterOrEqual, ComparisonKind::kLessOrEqual},
 };
 
+constexpr ComparisonOperator kNegatedOperators[] = {
+    {"<>", ComparisonKind::kEqual, ComparisonKind::kEqual},
+    {">=", ComparisonKind::kLess, ComparisonKind::kGreater},
+    {">", ComparisonKind::kLessOrEqual, ComparisonKind::kGreaterOrEqual},
+    {"<=", ComparisonKind::kGreater, ComparisonKind::kLess},
+    {"<", ComparisonKind::kGreaterOrEqual, ComparisonKind::kLessOrEqual},
+};
+
 // Returns one representative for all types that share a key encoding (types/key_codec.h).
 Oid get_key_type(Oid type) {
   if (types::is_integer_type(type)) {
@@ -34,16 +42,17 @@ Oid get_key_type(Oid type) {
   return type == types::kVarchar || type == types::kName ? types::kText : type;
 }
 
-void append_operands(Expressions& operands, const Expression& condition) {
-  if (condition.kind != ExpressionKind::kAnd) {
+void append_operands(Expressions& operands, const Expression& condition, ExpressionKind kind) {
+  if (condition.kind != kind) {
     operands.push_back(&condition);
     return;
   }
   for (const Expression& argument : condition.arguments) {
-    append_operands(operands, argument);
+    append_operands(operands, argument, kind);
   }
 }
 
+<<<<<<< HEAD
 bool is_literal(const Expression& expression) {
   return expression.kind == ExpressionKind::kConstant ||
          expression.kind == ExpressionKind::kParameter;
@@ -84,6 +93,31 @@ size_t count_calls(const Expression& condition) {
     }
   });
   return count;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+std::optional<Comparison> match_operator(const Expression& expression,
+                                         const VariableSet& inner_variables,
+                                         std::span<const ComparisonOperator> operators) {
+  if (expression.kind != ExpressionKind::kCall || expression.arguments.size() != 2) {
+    return std::nullopt;
+  }
+  const Expression& left = expression.arguments[0];
+  const Expression& right = expression.arguments[1];
+  const auto match =
+      std::ranges::find(operators, expression.function->name, &ComparisonOperator::name);
+  if (match == operators.end() || get_key_type(left.type.oid) != get_key_type(right.type.oid)) {
+    return std::nullopt;
+  }
+  const Usage left_usage(left);
+  const Usage right_usage(right);
+  const bool is_left_inner = left_usage.reads_any(inner_variables);
+  if (left_usage.is_volatile || right_usage.is_volatile ||
+      is_left_inner == right_usage.reads_any(inner_variables)) {
+    return std::nullopt;
+  }
+  return is_left_inner ? Comparison{&left, match->kind, &right}
+                       : Comparison{&right, match->commuted_kind, &left};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace
@@ -96,10 +130,11 @@ bool is_foldable(const Expression& expression) {
 
 Expressions split_conjunction(const Expression& condition) {
   Expressions operands;
-  append_operands(operands, condition);
+  append_operands(operands, condition, ExpressionKind::kAnd);
   return operands;
 }
 
+<<<<<<< HEAD
 void append_condition(std::optional<Expression>& clause, Expression condition) {
   if (!clause || clause->kind != ExpressionKind::kAnd) {
     Expression conjunction{ExpressionKind::kAnd, types::kBool};
@@ -116,12 +151,31 @@ void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& con
     Usage usage(*operand);
     conjuncts.push_back({operand, std::move(usage.read_variables), usage.is_volatile});
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition) {
+  for (const Expression* operand : condition ? split_conjunction(*condition) : Expressions()) {
+    Usage usage(*operand);
+    conjuncts.push_back({operand, std::move(usage.read_variables), usage.is_volatile});
+  }
+=======
+Expressions split_disjunction(const Expression& condition) {
+  Expressions operands;
+  append_operands(operands, condition, ExpressionKind::kOr);
+  return operands;
+}
+
+Conjunct make_conjunct(const Expression& condition) {
+  Usage usage(condition);
+  return {&condition, std::move(usage.read_variables), usage.is_volatile};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 Expressions list_expressions(const Conjuncts& conjuncts) {
   Expressions expressions;
   for (const Conjunct& conjunct : conjuncts) {
-    expressions.push_back(conjunct.expression);
+    if (!conjunct.is_optional) {
+      expressions.push_back(conjunct.expression);
+    }
   }
   return expressions;
 }
@@ -187,26 +241,26 @@ void order_conjuncts(Conjuncts& conjuncts) {
 
 std::optional<Comparison> match_comparison(const Expression& expression,
                                            const VariableSet& inner_variables) {
-  if (expression.kind != ExpressionKind::kCall || expression.arguments.size() != 2) {
-    return std::nullopt;
-  }
-  const Expression& left = expression.arguments[0];
-  const Expression& right = expression.arguments[1];
-  const auto* match =
-      std::ranges::find(kComparisonOperators, expression.function->name, &ComparisonOperator::name);
-  if (match == std::end(kComparisonOperators) ||
-      get_key_type(left.type.oid) != get_key_type(right.type.oid)) {
-    return std::nullopt;
-  }
-  const Usage left_usage(left);
-  const Usage right_usage(right);
-  const bool is_left_inner = left_usage.reads_any(inner_variables);
-  if (left_usage.is_volatile || right_usage.is_volatile ||
-      is_left_inner == right_usage.reads_any(inner_variables)) {
-    return std::nullopt;
-  }
-  return is_left_inner ? Comparison{&left, match->kind, &right}
-                       : Comparison{&right, match->commuted_kind, &left};
+  return match_operator(expression, inner_variables, kComparisonOperators);
+}
+
+std::optional<Comparison> match_negated_inequality(const Expression& expression,
+                                                   const VariableSet& inner_variables) {
+  return match_operator(expression, inner_variables, std::span(kNegatedOperators).first(1));
+}
+
+std::optional<Comparison> match_negated_comparison(const Expression& expression,
+                                                   const VariableSet& inner_variables) {
+  return match_operator(expression, inner_variables, kNegatedOperators);
+}
+
+std::optional<Comparison> match_correlation_key(const Expression& expression,
+                                                const VariableSet& inner_variables) {
+  const auto comparison = match_comparison(expression, inner_variables);
+  return comparison && comparison->kind == ComparisonKind::kEqual &&
+                 !Usage(*comparison->inner).is_correlated(inner_variables)
+             ? comparison
+             : std::nullopt;
 }
 
 const Expression& remove_key_preserving_casts(const Expression& expression) {
@@ -222,6 +276,11 @@ const Expression& remove_key_preserving_casts(const Expression& expression) {
 bool is_variable_reference(const Expression& expression, VariableIndex variable) {
   const Expression& operand = remove_key_preserving_casts(expression);
   return operand.kind == ExpressionKind::kVariable && operand.index == variable;
+}
+
+bool is_same_key(const Expression& left, const Expression& right) {
+  return are_expressions_equal(remove_key_preserving_casts(left),
+                               remove_key_preserving_casts(right));
 }
 
 }  // namespace walshift::sql

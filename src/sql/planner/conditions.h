@@ -15,7 +15,15 @@ struct Conjunct {
   const Expression* expression;
   VariableSet read_variables;
   bool is_volatile;
+<<<<<<< HEAD
   std::optional<VariableIndex> result_variable;  // See CachedFilter.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+  // A later step applies the condition. It may narrow an index range, but no filter may evaluate
+  // it.
+  bool is_optional = false;
+  bool is_redundant = false;  // Other conditions account for its selectivity.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   bool reads_any(const VariableSet& variables) const {
     return have_common_variable(read_variables, variables);
@@ -27,8 +35,16 @@ using Conjuncts = std::vector<Conjunct>;
 bool is_foldable(const Expression& expression);
 
 Expressions split_conjunction(const Expression& condition);
+<<<<<<< HEAD
 void append_condition(std::optional<Expression>& clause, Expression condition);
 void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
+=======
+Expressions split_disjunction(const Expression& condition);
+Conjunct make_conjunct(const Expression& condition);
+// Omits the optional ones.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 Expressions list_expressions(const Conjuncts& conjuncts);
 
 // Removes and returns the conjuncts that can be evaluated before `variables` are set. A
@@ -67,9 +83,28 @@ struct Comparison {
 std::optional<Comparison> match_comparison(const Expression& expression,
                                            const VariableSet& inner_variables);
 
+// Likewise matches `a <> b`, and returns its negation.
+std::optional<Comparison> match_negated_inequality(const Expression& expression,
+                                                   const VariableSet& inner_variables);
+
+// Likewise for `<>`, `<`, `<=`, `>` and `>=`.
+std::optional<Comparison> match_negated_comparison(const Expression& expression,
+                                                   const VariableSet& inner_variables);
+
+// Matches an equality of a value that reads only `inner_variables` with one that reads none.
+std::optional<Comparison> match_correlation_key(const Expression& expression,
+                                                const VariableSet& inner_variables);
+
 const Expression& remove_key_preserving_casts(const Expression& expression);
 
 // True if `expression` is `variable`, possibly under casts that preserve its key encoding.
 bool is_variable_reference(const Expression& expression, VariableIndex variable);
+
+// True if the expressions are equal, apart from casts that preserve their key encoding.
+bool is_same_key(const Expression& left, const Expression& right);
+
+inline Variables list_variables(const VariableSet& variables) {
+  return {variables.begin(), variables.end()};
+}
 
 }  // namespace walshift::sql

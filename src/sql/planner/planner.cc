@@ -1,5 +1,6 @@
 #include "sql/planner/planner.h"
 
+<<<<<<< HEAD
 #include <algorithm>
 
 #include "runtime/task.h"
@@ -10,51 +11,97 @@
 #include "sql/executor/sources.h"
 #include "sql/executor/window.h"
 #include "sql/functions/function.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+#include <algorithm>
+
+#include "sql/executor/aggregate.h"
+#include "sql/executor/join.h"
+#include "sql/executor/relational.h"
+#include "sql/executor/sources.h"
+#include "sql/executor/window.h"
+#include "sql/functions/function.h"
+=======
+#include "common/bytes.h"
+#include "runtime/task.h"
+#include "sql/binder/statement_body.h"
+#include "sql/planner/from_planner.h"
+#include "sql/planner/infallible.h"
+#include "sql/planner/lock_planner.h"
+#include "sql/planner/membership.h"
+#include "sql/planner/query_planner.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::sql {
 namespace {
 
-Planner::FromItems list_from_items(const Query& query) {
-  return query.from ? Planner::FromItems{&*query.from} : Planner::FromItems();
+// Each level of nested joins multiplies the plans of the subqueries in it. This many take about 50
+// ms.
+constexpr size_t kMaxItemPlanCount = 3000;
+
+std::string encode_request(const FromItem& item, const Conjuncts& conjuncts, const Goal& goal) {
+  std::string key;
+  ByteWriter writer(key);
+  const auto write_part = [&](const void* address, bool first_flag, bool second_flag) {
+    writer.write_fixed(reinterpret_cast<uintptr_t>(address));
+    writer.write_fixed(first_flag);
+    writer.write_fixed(second_flag);
+  };
+  writer.write_fixed(reinterpret_cast<uintptr_t>(&item));
+  writer.write_fixed(std::bit_cast<uint64_t>(goal.fraction));
+  writer.write_varint(goal.order.size());
+  for (const OrderKey& order_key : goal.order) {
+    write_part(order_key.expression, order_key.is_descending, order_key.nulls_first);
+  }
+  for (const Conjunct& conjunct : conjuncts) {
+    write_part(conjunct.expression, conjunct.is_optional, conjunct.is_redundant);
+  }
+  return key;
 }
 
-// Returns a path that provides `order`, if the query reads a single table and its best path does.
-std::optional<AccessChoice> find_ordered_path(const Query& query, const OrderRequest& order) {
-  if (order.keys.empty() || !query.from || query.from->kind != FromKind::kTable) {
-    return std::nullopt;
-  }
-  AccessChoice choice = choose_access_path(
-      *query.from, query.where ? split_conjunction(*query.where) : Expressions(), order);
-  return choice.provides_order ? std::optional(std::move(choice)) : std::nullopt;
+bool tests_only_parameters(const Expression* condition) {
+  return is_known_before_execution(*condition) && is_infallible(*condition);
 }
 
-OrderRequest make_order_request(const Query& query) {
-  OrderRequest order{.has_limit = query.limit.has_value()};
-  for (const OutputSortKey& key : query.order_by) {
-    order.keys.push_back(
-        {&query.outputs[key.output_index].expression, key.is_descending, key.nulls_first});
+// Turns `$1 IS NULL OR a = $1` into `a = $1` for the executions in which $1 is not NULL.
+void append_simplified(Conjuncts& conjuncts, const Expression& condition, Estimator& estimator) {
+  Expressions tests;
+  Expressions others;
+  for (const Expression* operand : split_disjunction(condition)) {
+    (tests_only_parameters(operand) ? tests : others).push_back(operand);
   }
-  return order;
+  if (tests.empty() || others.size() != 1) {
+    conjuncts.push_back(make_conjunct(condition));
+    return;
+  }
+  const bool are_tests_false = estimator.test_inputs(tests, [tests](PlanInputs& inputs) {
+    return std::ranges::all_of(tests, [&](const Expression* test) {
+      const std::optional<types::Value> value = inputs.evaluate_value(*test);
+      return value && !value->is_true();
+    });
+  });
+  for (const Expression* part : split_conjunction(are_tests_false ? *others[0] : condition)) {
+    conjuncts.push_back(make_conjunct(*part));
+    conjuncts.back().is_redundant = !are_tests_false;
+  }
 }
 
-// As in PostgreSQL, the set-returning calls of a sorted query follow ORDER BY and DISTINCT ON,
-// unless a key needs one of them.
-bool postpones_row_functions(const Query& query) {
-  if (query.order_by.empty() || query.row_functions.empty()) {
-    return false;
-  }
-  VariableSet results;
-  for (const RowFunction& function : query.row_functions) {
-    results.merge(make_variable_set(function.variables));
-  }
-  for (size_t i = 0; i < query.outputs.size(); ++i) {
-    if (query.is_key_output(i) && Usage(query.outputs[i]).reads_any(results)) {
-      return false;
+// Telling NULL from false would compare a row that is partly NULL with every candidate. Only the
+// truth of `condition` may matter.
+void mark_truth_tests(const Expression& condition, Subplans& subplans) {
+  const Expression& test = remove_truth_test(condition);
+  if (test.kind == ExpressionKind::kAnd || test.kind == ExpressionKind::kOr) {
+    for (const Expression& operand : test.arguments) {
+      mark_truth_tests(operand, subplans);
     }
+  } else if (test.kind == ExpressionKind::kLet) {
+    mark_truth_tests(test.arguments[1], subplans);
+  } else if (const auto entry = subplans.hashed_tests.find(&test);
+             entry != subplans.hashed_tests.end()) {
+    entry->second.is_null_false = true;
   }
-  return true;
 }
 
+<<<<<<< HEAD
 // Calls with equal keys share one sort, so they agree on the order of peers and on volatile keys.
 std::vector<std::vector<const WindowCall*>> group_window_calls(const Query& query) {
   std::vector<std::vector<const WindowCall*>> groups;
@@ -69,82 +116,84 @@ std::vector<std::vector<const WindowCall*>> group_window_calls(const Query& quer
 
 Operator add_condition(Operator input, const std::optional<Expression>& condition) {
   return add_filter(std::move(input), condition ? Expressions{&*condition} : Expressions());
+||||||| f3cb858 (Restore the tree of 0.2.0)
+Operator add_condition(Operator input, const std::optional<Expression>& condition) {
+  return add_filter(std::move(input), condition ? Expressions{&*condition} : Expressions());
+=======
+Candidate plan_body(const Query& query, const FromItem*, Planner& planner, PhysicalPlan& plan) {
+  plan.outputs = planner.allocate_variables(query.visible_count);
+  return plan_query(query, plan.outputs, {}, planner);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
-Operator add_distinct(Operator input, const Query& query, const Variables& outputs) {
-  if (query.distinct_outputs.empty()) {
-    return input;
-  }
-  Distinct distinct{std::move(input)};
-  for (const size_t index : query.distinct_outputs) {
-    distinct.keys.push_back({outputs[index], query.outputs[index].expression.type.oid});
-  }
-  return distinct;
+Candidate plan_body(const Insert& insert, const FromItem*, Planner& planner, PhysicalPlan&) {
+  return insert.source ? plan_query(*insert.source, insert.source_row, {}, planner)
+                       : Candidate{.estimate = {static_cast<double>(insert.rows.size())}};
 }
 
-// Computes the outputs whose index satisfies `is_selected`.
-template <typename Predicate>
-Operator add_projection(Operator input, const Query& query, const Variables& outputs,
-                        const Predicate& is_selected) {
-  Project project{std::move(input)};
-  for (size_t i = 0; i < outputs.size(); ++i) {
-    if (is_selected(i)) {
-      project.expressions.push_back(&query.outputs[i].expression);
-      project.outputs.push_back(outputs[i]);
-    }
+template <typename UpdateOrDelete>
+Candidate plan_body(const UpdateOrDelete& body, const FromItem* target, Planner& planner,
+                    PhysicalPlan&) {
+  FromItems items{target};
+  if (body.from) {
+    items.push_back(&*body.from);
   }
-  return project;
-}
-
-std::optional<HashedAnyPlan> plan_hashed_test(const Expression& any_test) {
-  const Usage candidates = analyze_candidates(any_test);
-  if (candidates.is_correlated() || (candidates.is_volatile && !any_test.query)) {
-    return std::nullopt;
-  }
-  const VariableSet candidate_variables = make_variable_set(
-      {any_test.index, any_test.query ? static_cast<uint32_t>(any_test.query->visible_count) : 1});
-  HashedAnyPlan plan;
-  for (const Expression* condition : split_conjunction(any_test.arguments.back())) {
-    const auto comparison = match_comparison(*condition, candidate_variables);
-    if (!comparison || comparison->kind != ComparisonKind::kEqual) {
-      return std::nullopt;
-    }
-    plan.probes.push_back(comparison->outer);
-    plan.candidates.push_back(comparison->inner);
-  }
-  return plan;
+  Candidate rows = plan_from(items, planner.list_conjuncts(body.where), {}, planner);
+  add_row_locks(rows, items, body.where, planner);
+  use_locking_lookup(rows, items, body.where, planner);
+  return rows;
 }
 
 }  // namespace
 
-bool has_row_locks(const FromItem& item) {
-  return (item.kind == FromKind::kTable && item.locks_rows) ||
-         std::ranges::any_of(item.children, has_row_locks);
+std::shared_ptr<const PhysicalPlan> plan_statement(const BoundStatement& statement,
+                                                   const FromItem* target, PlanInputs* inputs) {
+  const auto plan = std::make_shared<PhysicalPlan>();
+  plan->variable_count = statement.variable_types.size();
+  Planner planner(statement, target, inputs, *plan);
+  planner.plan_subplans();
+  const auto plan_root = [&](const auto& body) { return plan_body(body, target, planner, *plan); };
+  plan->root = std::visit(plan_root, statement.body).root;
+  return plan;
 }
 
-Operator add_filter(Operator input, Expressions conditions) {
-  if (conditions.empty()) {
-    return input;
+Planner::Planner(const BoundStatement& statement, const FromItem* target, PlanInputs* inputs,
+                 PhysicalPlan& plan)
+    : plan_(plan),
+      has_target_(target != nullptr || !statement.writing_tables.empty()),
+      usage_(statement),
+      estimator_(inputs, plan.assumptions, std::bind_front(&Planner::find_membership_test, this)) {
+  if (target != nullptr) {
+    estimator_.add_table(*target);
   }
-  return Filter{std::move(input), std::move(conditions)};
+  for (const CommonTable* table : statement.writing_tables) {
+    const FromItem& item = plan.target_items[table] = make_target_item(table->modification->body);
+    if (item.table) {
+      estimator_.add_table(item);
+    }
+  }
+  for (const FromItem* item : usage_.table_items) {
+    runtime::yield_if_due();
+    estimator_.add_table(*item);
+  }
 }
 
 VariableRange Planner::allocate_variables(size_t count) {
-  const VariableRange range{static_cast<VariableIndex>(variable_count_),
+  const VariableRange range{static_cast<VariableIndex>(plan_.variable_count),
                             static_cast<uint32_t>(count)};
-  variable_count_ += count;
+  plan_.variable_count += count;
   return range;
 }
 
-Operator Planner::plan_query(const Query& query, VariableRange outputs) {
-  Variables variables = list_variables(outputs);
-  while (variables.size() < query.outputs.size()) {
-    variables.push_back(allocate_variables(1).first);
+std::optional<VariableIndex> Planner::get_row_key_variable(const FromItem& item) {
+  if (item.kind != FromKind::kTable || !item.locks_rows) {
+    return std::nullopt;
   }
-  std::optional<VariableIndex> row_count_variable;
-  if (query.limit || query.offset) {
-    row_count_variable = allocate_variables(1).first;
+  const auto [entry, is_new] = row_key_variables_.try_emplace(&item);
+  if (is_new) {
+    entry->second = allocate_variables(1).first;
   }
+<<<<<<< HEAD
   Operator plan = plan_outputs(query, variables, row_count_variable);
   if (row_count_variable) {
     plan = Limit{std::move(plan), &query, *row_count_variable};
@@ -163,8 +212,27 @@ Operator Planner::plan_query(const Query& query, VariableRange outputs) {
     return plan;
   }
   return CommonTableScope{std::move(plan), std::move(correlated_tables)};
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  Operator plan = plan_outputs(query, variables, row_count_variable);
+  if (row_count_variable) {
+    plan = Limit{std::move(plan), &query, *row_count_variable};
+  }
+  std::vector<const CommonTable*> correlated_tables;
+  for (const auto& table : query.common_tables) {
+    if (Usage(*table).is_correlated()) {
+      correlated_tables.push_back(table.get());
+    }
+  }
+  if (correlated_tables.empty()) {
+    return plan;
+  }
+  return CommonTableScope{std::move(plan), std::move(correlated_tables)};
+=======
+  return entry->second;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
+<<<<<<< HEAD
 // Plans everything up to and including ORDER BY, DISTINCT and row locks.
 Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
                                std::optional<VariableIndex> row_count_variable) {
@@ -184,62 +252,54 @@ Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
   const auto is_early = [&](size_t i) { return !postpones_outputs || query.is_key_output(i); };
   if (is_ordered && locks_rows) {
     return add_projection(add_locks(std::move(input)), query, outputs, select_all);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+// Plans everything up to and including ORDER BY, DISTINCT and row locks.
+Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
+                               std::optional<VariableIndex> row_count_variable) {
+  const auto select_all = [](size_t) { return true; };
+  const bool locks_rows = query.from && has_row_locks(*query.from);
+  if (locks_rows && query.order_by.empty() && query.row_functions.empty()) {
+    return add_projection(plan_locking_scan(list_from_items(query), query.where), query, outputs,
+                          select_all);
   }
-  Operator plan = add_projection(std::move(input), query, outputs, is_early);
-  if (!is_ordered) {
-    Sort sort{.input = std::move(plan)};
-    for (const auto& [index, is_descending, nulls_first] : query.order_by) {
-      sort.keys.push_back(
-          {outputs[index], query.outputs[index].expression.type.oid, {is_descending, nulls_first}});
-    }
-    if (postpones_outputs) {
-      sort.saved_variables = std::move(input_variables);
-    } else {
-      sort.pipeline = find_pipeline(sort.input);
-    }
-    for (size_t i = 0; i < outputs.size(); ++i) {
-      if (is_early(i)) {
-        sort.saved_variables.push_back(outputs[i]);
-      }
-    }
-    if (!locks_rows && !postpones_functions && query.distinct_outputs.empty()) {
-      sort.row_count_variable = row_count_variable;
-    }
-    plan = std::move(sort);
+  const auto add_locks = [&](Operator input) {
+    return locks_rows ? add_row_locks(std::move(input), list_from_items(query), query.where)
+                      : std::move(input);
+  };
+  Variables input_variables;
+  bool is_ordered = query.order_by.empty();
+  Operator input = plan_input(query, input_variables, is_ordered);
+  // Locks and volatile calls follow the sort, so they happen in result order and stop at the LIMIT.
+  const bool postpones_functions = postpones_row_functions(query);
+  const bool postpones_outputs = locks_rows || postpones_functions ||
+                                 (!query.order_by.empty() && Usage(query.outputs).is_volatile);
+  const auto is_early = [&](size_t i) { return !postpones_outputs || query.is_key_output(i); };
+  if (is_ordered && locks_rows) {
+    return add_projection(add_locks(std::move(input)), query, outputs, select_all);
+=======
+VariableSet Planner::collect_live_variables(const FromItem& item) {
+  VariableSet variables = make_variable_set(item.variables);
+  absl::erase_if(variables,
+                 [&](VariableIndex variable) { return !usage_.read_variables.contains(variable); });
+  if (const auto row_key_variable = get_row_key_variable(item)) {
+    variables.insert(*row_key_variable);
   }
-  plan = add_distinct(add_locks(std::move(plan)), query, outputs);
-  if (!postpones_outputs) {
-    return plan;
+  for (const FromItem& child : item.children) {
+    variables.merge(collect_live_variables(child));
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
-  if (postpones_functions) {
-    plan = NestedLoopJoin{std::move(plan), FunctionScan{query.row_functions}};
-  }
-  // A lock can find a newer row version, so the sort keys that are not volatile are computed again.
-  return add_projection(std::move(plan), query, outputs, [&](size_t i) {
-    return !is_early(i) || !Usage(query.outputs[i]).is_volatile;
-  });
+  return variables;
 }
 
-// Plans everything before the select list, and lists the variables that the select list can read.
-Operator Planner::plan_input(const Query& query, Variables& input_variables, bool& is_ordered) {
-  Operator plan;
-  if (query.is_grouped) {
-    plan = plan_grouping(query);
-    std::ranges::transform(query.group_keys, std::back_inserter(input_variables),
-                           &GroupKey::variable);
-    std::ranges::transform(query.aggregates, std::back_inserter(input_variables),
-                           &AggregateCall::variable);
-  } else if (auto choice = query.windows.empty()
-                               ? find_ordered_path(query, make_order_request(query))
-                               : std::nullopt) {
-    plan = plan_table(*query.from, *std::move(choice));
-    is_ordered = true;
-  } else {
-    plan = plan_from(list_from_items(query), query.where);
+Conjuncts Planner::list_conjuncts(const std::optional<Expression>& condition) {
+  if (condition && !plan_.subplans.hashed_tests.empty()) {
+    mark_truth_tests(*condition, plan_.subplans);
   }
-  if (!query.is_grouped) {
-    plan = add_condition(std::move(plan), query.late_filter);
+  Conjuncts conjuncts;
+  for (const Expression* operand : condition ? split_conjunction(*condition) : Expressions()) {
+    append_simplified(conjuncts, *operand, estimator_);
   }
+<<<<<<< HEAD
   if (query.from && !query.is_grouped) {
     const VariableSet from_variables = collect_live_variables(*query.from);
     input_variables.assign(from_variables.begin(), from_variables.end());
@@ -261,23 +321,52 @@ Operator Planner::plan_input(const Query& query, Variables& input_variables, boo
     for (const RowFunction& function : query.row_functions) {
       std::ranges::copy(list_variables(function.variables), std::back_inserter(input_variables));
     }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if (query.from && !query.is_grouped) {
+    const VariableSet from_variables = collect_live_variables(*query.from);
+    input_variables.assign(from_variables.begin(), from_variables.end());
   }
+  for (const WindowCall& call : query.windows) {
+    plan = Window{std::move(plan), &call, input_variables};
+    input_variables.push_back(call.variable);
+  }
+  if (!query.row_functions.empty() && !postpones_row_functions(query)) {
+    plan = NestedLoopJoin{std::move(plan), FunctionScan{query.row_functions}};
+    for (const RowFunction& function : query.row_functions) {
+      std::ranges::copy(list_variables(function.variables), std::back_inserter(input_variables));
+    }
+=======
+  return conjuncts;
+}
+
+Candidate Planner::plan_item(const FromItem& item, const Conjuncts& conjuncts, const Goal& goal) {
+  check_stack_depth();
+  runtime::yield_if_due();
+  std::string request = encode_request(item, conjuncts, goal);
+  if (const auto entry = item_plans_.find(request); entry != item_plans_.end()) {
+    return entry->second;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  }
+  Candidate plan = plan_new_item(item, conjuncts, goal, *this);
+  item_plans_.emplace(std::move(request), plan);
   return plan;
 }
 
-Operator Planner::plan_grouping(const Query& query) {
-  if (query.group_keys.empty() && query.aggregates.empty()) {
-    return add_condition(SingleRow{}, query.having);
+bool Planner::can_try_alternatives() const { return item_plans_.size() < kMaxItemPlanCount; }
+
+const MembershipTest* Planner::find_membership_test(const Expression& condition) {
+  if (!can_be_membership_test(condition)) {
+    return nullptr;
   }
-  Operator plan = query.group_keys.empty() ? plan_extremum_lookups(query) : Operator();
-  if (!plan) {
-    plan =
-        Aggregate{add_condition(plan_from(list_from_items(query), query.where), query.late_filter),
-                  query.group_keys, query.aggregates};
+  const auto [entry, is_new] = membership_tests_.try_emplace(&condition);
+  std::optional<MembershipTest>& test = entry->second;
+  if (is_new) {
+    test = plan_membership_test(condition, *this);
   }
-  return add_condition(std::move(plan), query.having);
+  return test ? &*test : nullptr;
 }
 
+<<<<<<< HEAD
 // If the aggregates are one or two calls of min or max on indexed columns, each reads one row.
 // Otherwise returns an empty operator.
 Operator Planner::plan_extremum_lookups(const Query& query) {
@@ -321,12 +410,89 @@ Subplans Planner::plan_subplans() {
         table->recursive_query ? plan_query(*table->recursive_query, outputs) : Operator(),
         outputs};
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+// If the aggregates are one or two calls of min or max on indexed columns, each reads one row.
+// Otherwise returns an empty operator.
+Operator Planner::plan_extremum_lookups(const Query& query) {
+  if (query.aggregates.size() > 2) {
+    return {};
+  }
+  Operator plan;
+  for (const AggregateCall& aggregate : query.aggregates) {
+    const bool is_maximum = aggregate.call.function->name == "max";
+    if ((!is_maximum && aggregate.call.function->name != "min") || aggregate.filter) {
+      return {};
+    }
+    const Expression& argument = aggregate.call.arguments[0];
+    auto choice = find_ordered_path(
+        query, {.keys = {{&argument, is_maximum, is_maximum}}, .has_limit = true});
+    if (!choice) {
+      return {};
+    }
+    Operator lookup = Aggregate{
+        FirstNonNull{plan_table(*query.from, *std::move(choice)), &argument}, {}, {&aggregate, 1}};
+    plan = plan ? NestedLoopJoin{std::move(plan), std::move(lookup)} : std::move(lookup);
+  }
+  return plan;
+}
+
+Subplans Planner::plan_subplans() {
+  Subplans subplans;
+  for (const Query* query : usage_.subqueries) {
+    const VariableRange outputs = allocate_variables(query->visible_count);
+    subplans.subqueries[query] = {plan_query(*query, outputs), outputs,
+                                  Usage(*query).is_correlated()};
+  }
+  for (const CommonTable* table : usage_.common_tables) {
+    const VariableRange outputs = allocate_variables(table->query->visible_count);
+    subplans.common_tables[table] = {
+        plan_query(*table->query, outputs),
+        table->recursive_query ? plan_query(*table->recursive_query, outputs) : Operator(),
+        outputs};
+  }
+=======
+// Each subplan is planned before those whose costs depend on it.
+void Planner::plan_subplans() {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const Expression* any_test : usage_.any_tests) {
-    if (auto plan = plan_hashed_test(*any_test)) {
-      subplans.hashed_tests[any_test] = *std::move(plan);
+    if (auto hashed_test = plan_hashed_test(*any_test)) {
+      plan_.subplans.hashed_tests[any_test] = *std::move(hashed_test);
     }
   }
-  return subplans;
+  for (const auto& subplan : usage_.subplans) {
+    if (const auto* expression = std::get_if<const Expression*>(&subplan)) {
+      plan_subquery(**expression);
+    } else {
+      plan_common_table(*std::get<const CommonTable*>(subplan));
+    }
+  }
+}
+
+void Planner::plan_subquery(const Expression& expression) {
+  const Query& query = *expression.query;
+  const VariableRange outputs = allocate_variables(query.visible_count);
+  const double row_limit = expression.kind == ExpressionKind::kExists ? 1 : kNoRowLimit;
+  Candidate plan = plan_query(query, outputs, {.row_limit = row_limit}, *this);
+  subplan_estimates_[&query] = plan.estimate;
+  plan_.subplans.subqueries[&query] = {std::move(plan.root), outputs, Usage(query).is_correlated()};
+}
+
+void Planner::plan_common_table(const CommonTable& table) {
+  constexpr double kIterationCount = 10;
+  const VariableRange outputs = allocate_variables(table.query->visible_count);
+  const auto plan_write = [&](const auto& body) {
+    return plan_body(body, &plan_.target_items.at(&table), *this, plan_);
+  };
+  Candidate plan = table.modification ? std::visit(plan_write, table.modification->body)
+                                      : plan_query(*table.query, outputs, {}, *this);
+  subplan_estimates_[table.query.get()] = plan.estimate;
+  Operator recursive_root;
+  if (table.recursive_query) {
+    Candidate step = plan_query(*table.recursive_query, outputs, {}, *this);
+    subplan_estimates_[table.query.get()].row_count += kIterationCount * step.estimate.row_count;
+    recursive_root = std::move(step.root);
+  }
+  plan_.subplans.common_tables[&table] = {std::move(plan.root), std::move(recursive_root), outputs};
 }
 
 }  // namespace walshift::sql

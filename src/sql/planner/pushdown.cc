@@ -6,7 +6,12 @@
 #include "sql/functions/function.h"
 #include "sql/planner/conditions.h"
 #include "sql/planner/infallible.h"
+<<<<<<< HEAD
 #include "sql/planner/semi_joins.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "sql/planner/lock_planner.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::sql {
 namespace {
@@ -154,15 +159,40 @@ bool can_filter_early(const Query& query, size_t index) {
          std::ranges::none_of(query.row_functions, is_read);
 }
 
+<<<<<<< HEAD
 // Returns those `conditions` on the result of `query` that can precede its select list.
 Conditions translate_outputs(const Expressions& conditions, const Query& query,
                              VariableRange variables, SkippedSteps steps) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+// `conditions` read the result of `query` from `variables`.
+void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
+                     SkippedSteps steps) {
+  bool locks_rows = false;
+  visit_leaf_items(query.from ? &*query.from : nullptr,
+                   [&](const FromItem& item, bool) { locks_rows |= item.locks_rows; });
+  if (query.limit || query.offset || locks_rows) {
+    return;
+  }
+=======
+// Returns the outputs of `query`, stored in `variables`, by which its input can be filtered.
+Definitions list_early_outputs(const Query& query, VariableRange variables) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   Definitions outputs;
+  if (query.limit || query.offset || (query.from && has_row_locks(*query.from))) {
+    return outputs;
+  }
   for (uint32_t i = 0; i < variables.count; ++i) {
     if (can_filter_early(query, i)) {
       outputs[variables.first + i] = &query.outputs[i].expression;
     }
   }
+  return outputs;
+}
+
+// `conditions` read the result of `query` from `variables`.
+void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
+                     SkippedSteps steps) {
+  const Definitions outputs = list_early_outputs(query, variables);
   steps.compares_rows |= !query.distinct_outputs.empty() || !query.windows.empty();
   steps.removes_rows |= !query.row_functions.empty();
   return translate_conditions(conditions, outputs, steps);
@@ -281,12 +311,21 @@ void push_into_item(FromItem& item, Expressions conditions) {
                       {is_set_operation && !(is_union && item.keeps_duplicates), !is_union});
     }
   }
+<<<<<<< HEAD
   if (item.kind == FromKind::kBarrier) {
     // A subquery evaluates a fallible condition after its own, and any other one among them.
     const bool accepts_fallible = !item.condition && item.children[0].query;
     std::erase_if(conditions, [&](const Expression* each) {
       return is_infallible(*each) ? allocates_value(*each) : !accepts_fallible;
     });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if (item.kind == FromKind::kBarrier && (item.condition || !item.children[0].query)) {
+    std::erase_if(conditions, [](const Expression* each) { return !is_infallible(*each); });
+=======
+  if (item.kind == FromKind::kBarrier && (item.condition || !item.children[0].query)) {
+    std::erase_if(conditions,
+                  [](const Expression* condition) { return !is_infallible(*condition); });
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   Conditions guards;
   for (size_t i = 0; i < item.children.size(); ++i) {
@@ -396,6 +435,7 @@ class PrefilterBuilder {
 
 }  // namespace
 
+<<<<<<< HEAD
 bool has_identical_equal_values(Oid type) {
   using namespace types;
   return !is_float_type(type) && !is_array_type(type) && type != kNumeric && type != kInterval &&
@@ -409,6 +449,46 @@ void add_prefilters(const QueryLevel& level) {
         *level.from, level.where != nullptr ? split_conjunction(*level.where) : Expressions(),
         has_late_filter ? split_conjunction(*level.query->late_filter) : Expressions());
   }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+std::optional<Expression> translate_to_input(const Expression& condition, const FromItem& item,
+                                             const Query& query, size_t max_node_count) {
+  const bool compares_rows = query.is_grouped || !query.distinct_outputs.empty() ||
+                             !query.windows.empty() ||
+                             (item.kind == FromKind::kSetOperation &&
+                              !(item.set_operator == SetOperator::kUnion && item.keeps_duplicates));
+  const VariableSet results = make_variable_set(item.variables);
+  const auto hides_results = [&](const Expression& node) {
+    return node.query && Usage(*node.query).reads_any(results);
+  };
+  if (!query.from || count_nodes(condition) > max_node_count || Usage(condition).is_volatile ||
+      contains_node(condition, hides_results) || (compares_rows && !respects_equality(condition))) {
+    return std::nullopt;
+  }
+  const Definitions outputs = list_early_outputs(query, item.variables);
+  const auto find_definition = [&](VariableIndex variable) -> const Expression* {
+    const auto output = outputs.find(variable);
+    if (output == outputs.end() || !query.is_grouped) {
+      return output != outputs.end() ? output->second : nullptr;
+    }
+    const auto key =
+        std::ranges::find(query.group_keys, output->second->index, &GroupKey::variable);
+    return is_variable(*output->second) && key != query.group_keys.end() ? &key->expression
+                                                                         : nullptr;
+  };
+  Expression copy = condition;
+  bool is_complete = true;
+  size_t node_count = 0;
+  visit_own_nodes(copy, [&](Expression& node) {
+    if (is_complete && is_variable(node) && results.contains(node.index)) {
+      const Expression* definition = find_definition(node.index);
+      is_complete = definition != nullptr && is_infallible(*definition) &&
+                    (node_count += count_nodes(*definition)) <= kMaxCopiedNodeCount;
+      node = is_complete ? *definition : node;
+    }
+  });
+  return is_complete ? std::optional(std::move(copy)) : std::nullopt;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void push_down_conditions(const QueryLevel& level) {

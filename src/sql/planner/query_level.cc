@@ -108,7 +108,11 @@ class LevelWalker {
 void visit_levels(BoundStatement& statement, LevelOrder order,
                   const std::function<void(const QueryLevel&)>& visit) {
   LevelWalker walker(order, visit);
-  std::visit([&](auto& body) { walker.walk_body(body); }, statement.body);
+  const auto walk_body = [&](auto& body) { walker.walk_body(body); };
+  std::visit(walk_body, statement.body);
+  for (const CommonTable* table : statement.writing_tables) {
+    std::visit(walk_body, const_cast<StatementBody&>(table->modification->body));
+  }
 }
 
 void visit_all_nodes(Expression& expression, const ExpressionVisitor& visit) {

@@ -5,10 +5,21 @@
 #include "runtime/task.h"
 #include "sql/binder/equality.h"
 #include "sql/binder/expression_builder.h"
+<<<<<<< HEAD
 #include "sql/functions/function.h"
 #include "sql/planner/access_path.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "sql/binder/statement_body.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "sql/planner/infallible.h"
+<<<<<<< HEAD
 #include "sql/planner/join_prefilter.h"
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+#include "sql/planner/normalization.h"
+#include "sql/planner/outer_joins.h"
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "sql/planner/pushdown.h"
 #include "sql/planner/query_copy.h"
 #include "sql/planner/semi_joins.h"
@@ -622,9 +633,18 @@ BoundStatement rewrite_statement(BoundStatement statement) {
     });
   });
   visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
+<<<<<<< HEAD
     remove_unused_results(level, is_volatile_statement);
     level.visit_roots(move_constant_operands_first);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  visit_levels(statement, LevelOrder::kOuterFirst, [](const QueryLevel& level) {
+    remove_unused_results(level);
+=======
+    remove_unused_results(level);
+    normalize_conditions(level, statement.variable_types);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     push_down_conditions(level);
+<<<<<<< HEAD
     bool has_function = false;
     visit_leaf_items(level.from, [&](const FromItem& item, bool) {
       has_function |= item.kind == FromKind::kFunction;
@@ -632,7 +652,16 @@ BoundStatement rewrite_statement(BoundStatement statement) {
     if (is_volatile_statement || has_function) {
       add_prefilters(level);
     }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+    simplify_outer_joins(level);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   });
+  for (const StatementBody* body : list_bodies(statement)) {
+    if (std::holds_alternative<Update>(*body) || std::holds_alternative<Delete>(*body)) {
+      normalize_indexes(const_cast<BoundIndexes&>(find_target(*body)->indexes));
+    }
+  }
   visit_levels(statement, LevelOrder::kInnerFirst,
                [](const QueryLevel& level) { visit_leaf_items(level.from, restore_common_table); });
   if (is_volatile_statement) {

@@ -90,6 +90,7 @@ void Usage::add_part(const Expression& expression) {
   add_part(expression.arguments);
   if (expression.query && subqueries.insert(expression.query.get()).second) {
     add_part(*expression.query);
+    subplans.emplace_back(&expression);
   }
 }
 
@@ -111,6 +112,7 @@ void Usage::add_part(const WindowCall& call) {
 void Usage::add_part(const CommonTable& table) {
   if (common_tables.insert(&table).second) {
     add_parts(table.query, table.recursive_query);
+    subplans.emplace_back(&table);
   }
 }
 
@@ -120,6 +122,7 @@ void Usage::add_part(const FromItem& item) {
   add_tested_subqueries(item.condition);
   const size_t initial_count = side_effect_count_;
   add_parts(item.variables, item.functions, item.rows, item.query, item.right_queries,
+<<<<<<< HEAD
             item.children, item.condition, item.lateral_references);
   if ((item.kind == FromKind::kFunction || item.kind == FromKind::kSubquery) &&
       side_effect_count_ > initial_count) {
@@ -131,6 +134,18 @@ void Usage::add_part(const FromItem& item) {
     ++side_effect_count_;
   } else if (item.kind == FromKind::kVirtualTable) {
     reads_virtual_table = true;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+            item.children, item.condition);
+  if (item.kind == FromKind::kTable && item.locks_rows) {
+    row_locked_tables.insert(item.table->oid);
+=======
+            item.children, item.condition);
+  if (item.kind == FromKind::kTable) {
+    table_items.push_back(&item);
+    if (item.locks_rows) {
+      row_locked_tables.insert(item.table->oid);
+    }
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   } else if (item.kind == FromKind::kWorkingTable) {
     working_tables_.push_back(item.common_table);
   } else if (item.kind == FromKind::kCommonTable) {
@@ -153,7 +168,9 @@ void Usage::add_part(const std::shared_ptr<const Query>& query) {
   }
 }
 
-void Usage::add_part(const ModifyTarget& target) { add_parts(target.checks, target.returning); }
+void Usage::add_part(const ModifyTarget& target) {
+  add_parts(target.checks, target.generated_values, target.returning);
+}
 
 void Usage::add_part(const OnConflict& on_conflict) {
   add_parts(on_conflict.assignments, on_conflict.where);
@@ -174,7 +191,13 @@ void Usage::add_part(const Delete& statement) {
 }
 
 void Usage::add_part(const BoundStatement& statement) {
-  std::visit([&](const auto& body) { add_part(body); }, statement.body);
+  const auto add_body = [&](const auto& body) { add_part(body); };
+  // A write does not run as a part of its readers, so only the whole statement includes it.
+  for (const CommonTable* table : statement.writing_tables) {
+    std::visit(add_body, table->modification->body);
+    add_part(*table);
+  }
+  std::visit(add_body, statement.body);
 }
 
 bool has_volatile_lateral_item(const FromItem& from) {

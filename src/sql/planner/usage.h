@@ -9,6 +9,9 @@ namespace walshift::sql {
 
 using VariableSet = absl::flat_hash_set<VariableIndex>;
 
+// Half of a coroutine's stack, as for the binder.
+inline constexpr intptr_t kMaxPlannerStackSize = intptr_t{512} << 10;
+
 VariableSet make_variable_set(VariableRange range);
 bool have_common_variable(const VariableSet& left, const VariableSet& right);
 
@@ -42,6 +45,9 @@ class Usage {
   absl::flat_hash_set<const Query*> subqueries;  // Those in expressions.
   absl::flat_hash_set<const Expression*> any_tests;
   absl::flat_hash_set<const CommonTable*> common_tables;
+  // The WITH queries, and an expression for each of `subqueries`, after those that they contain.
+  std::vector<std::variant<const Expression*, const CommonTable*>> subplans;
+  std::vector<const FromItem*> table_items;
   absl::flat_hash_set<Oid> row_locked_tables;
   // Each ends with a function or subquery in FROM that is volatile or locks rows.
   std::vector<Path> side_effect_paths;

@@ -16,6 +16,56 @@ using types::Value;
 
 Oid get_oid(const Value& value) { return static_cast<Oid>(value.get_integer()); }
 
+// Returns the array of name=value texts, or NULL instead of an empty one.
+Value make_setting_list(const catalog::Role& role, bool is_for_database) {
+  std::vector<std::string> items;
+  for (const catalog::RoleSetting& setting : role.settings) {
+    if (setting.is_for_database == is_for_database) {
+      items.push_back(setting.name + '=' + setting.value);
+    }
+  }
+  return make_nullable(!items.empty(), items);
+}
+
+void add_role_setting_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const catalog::Role* role : list_roles(catalog)) {
+    for (const Oid database_oid : {kInvalidOid, kDatabaseOid}) {
+      if (const Value list = make_setting_list(*role, database_oid != kInvalidOid);
+          !list.is_null()) {
+        rows.add_row({{"setdatabase", database_oid}, {"setrole", role->oid}, {"setconfig", list}});
+      }
+    }
+  }
+}
+
+void add_default_grant_rows(const Catalog& catalog, RowBuilder& rows) {
+  static const std::map<std::string, char> kCodes = {
+      {"table", 'r'}, {"sequence", 'S'}, {"schema", 'n'}};
+  for (const catalog::Role* role : list_roles(catalog)) {
+    for (const catalog::DefaultGrants* entry : list_default_grants(catalog, *role)) {
+      rows.add_row({{"oid", entry->oid},
+                    {"defaclrole", role->oid},
+                    {"defaclnamespace", entry->schema_oid},
+                    {"defaclobjtype", kCodes.at(entry->object_kind)},
+                    {"defaclacl", format_grants(catalog, {entry->oid, role->oid, entry->grants})}});
+    }
+  }
+}
+
+void add_user_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const catalog::Role* role : list_roles(catalog)) {
+    if (role->can_login) {
+      rows.add_row({{"usename", role->name},
+                    {"usesysid", role->oid},
+                    {"usecreatedb", role->oid == kInitialRoleOid},
+                    {"usesuper", role->is_superuser},
+                    {"userepl", role->can_replicate},
+                    {"usebypassrls", role->oid == kInitialRoleOid},
+                    {"useconfig", make_setting_list(*role, /*is_for_database=*/false)}});
+    }
+  }
+}
+
 void add_role_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const catalog::Role* role : list_roles(catalog)) {
     const bool is_initial = role->oid == kInitialRoleOid;
@@ -27,14 +77,23 @@ void add_role_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"rolcreatedb", is_initial},
                   {"rolcanlogin", role->can_login},
                   {"rolreplication", role->can_replicate},
+                  {"rolconfig", make_setting_list(*role, /*is_for_database=*/false)},
                   {"rolbypassrls", is_initial}});
   }
+}
+
+// pg_dumpall needs the relation's name, and must not get roles without their passwords unless it
+// asks for that.
+void refuse_password_access(const Catalog&, RowBuilder&) {
+  throw Error(sql_state::kInsufficientPrivilege, "permission denied for table pg_authid")
+      .with_hint("Read pg_roles, or run pg_dumpall with --no-role-passwords.");
 }
 
 void add_membership_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const catalog::Role* role : list_roles(catalog)) {
     for (const Oid parent_oid : role->parent_oids) {
-      rows.add_row({{"roleid", parent_oid}, {"member", role->oid}});
+      rows.add_row(
+          {{"roleid", parent_oid}, {"member", role->oid}, {"inherit_option", role->inherits}});
     }
   }
 }
@@ -127,6 +186,31 @@ Value has_privilege(std::string_view kind, const FunctionCall& call) {
                           (is_system_relation && (privileges & privilege::kSelect) != 0));
 }
 
+// pg_dump writes the difference between this and an object's grants.
+Value make_default_grants(const FunctionCall& call) {
+  // The privileges of PUBLIC and of the owner, by acldefault's code for a kind of object.
+  static const std::map<char, std::pair<std::string_view, std::string_view>> defaults = {
+      {'c', {"", ""}},        {'d', {"Tc", "CTc"}}, {'f', {"X", "X"}}, {'F', {"", "U"}},
+      {'l', {"U", "U"}},      {'L', {"", "rw"}},    {'n', {"", "UC"}}, {'p', {"", "sA"}},
+      {'r', {"", "arwdDxt"}}, {'s', {"", "rwU"}},   {'S', {"", "U"}},  {'t', {"", "C"}},
+      {'T', {"U", "U"}}};
+  const auto entry = defaults.find(static_cast<char>(call[0].get_integer()));
+  if (entry == defaults.end()) {
+    throw Error(sql_state::kInvalidParameterValue, "unrecognized object type abbreviation: {}",
+                types::format_text(call[0], types::kChar));
+  }
+  const std::string owner = format_grant_role(get_session_catalog(call.session), get_oid(call[1]));
+  const auto [public_letters, owner_letters] = entry->second;
+  std::vector<std::string> items;
+  if (!public_letters.empty()) {
+    items.push_back(fmt::format("={}/{}", public_letters, owner));
+  }
+  if (!owner_letters.empty()) {
+    items.push_back(fmt::format("{0}={1}/{0}", owner, owner_letters));
+  }
+  return Cell(items).value;
+}
+
 void add_inquiry_function(FunctionRegistry& registry, const std::string& name, Oid object_name_type,
                           const std::function<Value(const FunctionCall&)>& evaluate) {
   using types::kBool, types::kOid, types::kText;
@@ -142,19 +226,31 @@ void add_inquiry_function(FunctionRegistry& registry, const std::string& name, O
 }  // namespace
 
 Value make_grant_list(const Catalog& catalog, Oid object_oid) {
-  return catalog.find_access(object_oid) != nullptr ? Cell(format_grants(catalog, object_oid)).value
-                                                    : Value();
+  const catalog::ObjectAccess* access = catalog.find_access(object_oid);
+  return access != nullptr ? Cell(format_grants(catalog, *access)).value : Value();
 }
 
 void add_access_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions) {
+  constexpr std::string_view kRoleColumns =
+      "rolname:name rolsuper:bool rolinherit:bool rolcreaterole:bool rolcreatedb:bool "
+      "rolcanlogin:bool rolreplication:bool rolconnlimit:int4=-1 rolpassword:text=******** "
+      "rolvaliduntil:timestamptz rolbypassrls:bool rolconfig:_text oid:oid";
   add_relations(
       tables, "pg_catalog",
-      {{"pg_roles", kInvalidOid,
-        "rolname:name rolsuper:bool rolinherit:bool rolcreaterole:bool rolcreatedb:bool "
-        "rolcanlogin:bool rolreplication:bool rolconnlimit:int4=-1 rolpassword:text=******** "
-        "rolvaliduntil:timestamptz rolbypassrls:bool rolconfig:_text oid:oid",
-        add_role_rows},
-       {"pg_auth_members", 1261, "oid:oid roleid:oid member:oid grantor:oid=10 admin_option:bool=f",
+      {{"pg_roles", kInvalidOid, kRoleColumns, add_role_rows},
+       {"pg_authid", 1260, kRoleColumns, refuse_password_access},
+       {"pg_user", kInvalidOid,
+        "usename:name usesysid:oid usecreatedb:bool usesuper:bool userepl:bool usebypassrls:bool "
+        "passwd:text=******** valuntil:timestamptz useconfig:_text",
+        add_user_rows},
+       {"pg_db_role_setting", 2964, "setdatabase:oid setrole:oid setconfig:_text",
+        add_role_setting_rows},
+       {"pg_default_acl", 826,
+        "oid:oid defaclrole:oid defaclnamespace:oid defaclobjtype:char defaclacl:_text",
+        add_default_grant_rows},
+       {"pg_auth_members", 1261,
+        "oid:oid roleid:oid member:oid grantor:oid=10 admin_option:bool=f inherit_option:bool "
+        "set_option:bool=t",
         add_membership_rows}});
   functions.add_scalar(
       "pg_get_userbyid", {types::kOid}, types::kName,
@@ -162,6 +258,8 @@ void add_access_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functio
         return Value::from_text(get_role_name(get_session_catalog(call.session), get_oid(call[0])));
       },
       Volatility::kStable);
+  functions.add_scalar("acldefault", {types::kChar, types::kOid}, types::kTextArray,
+                       make_default_grants, Volatility::kStable);
   add_inquiry_function(functions, "pg_has_role", types::kName, has_role);
   for (const std::string_view kind : {"database", "schema", "sequence", "table"}) {
     add_inquiry_function(functions, fmt::format("has_{}_privilege", kind), types::kText,

@@ -95,12 +95,23 @@ std::string format_foreign_key(const catalog::Table& table, const catalog::Forei
       key.is_initially_deferred ? " INITIALLY DEFERRED" : "", key.is_validated ? "" : " NOT VALID");
 }
 
+Value find_not_null_definition(const catalog::Catalog& catalog, Oid oid) {
+  Value definition;
+  visit_column_oids(catalog, [&](const catalog::Table& table, Oid first_oid) {
+    if (const Oid index = oid - first_oid;
+        index < table.columns.size() && table.columns[index].is_not_null) {
+      definition = Value::from_text("NOT NULL " + quote_identifier(table.columns[index].name));
+    }
+  });
+  return definition;
+}
+
 Value get_constraint_definition(const FunctionCall& call) {
   const Oid oid = get_oid_argument(call);
   const auto [table, index, sequence] =
       get_session_catalog(call.session).find_constraint_owner(oid);
   if (table == nullptr) {
-    return {};
+    return find_not_null_definition(get_session_catalog(call.session), oid);
   }
   if (index != nullptr) {
     return Value::from_text(
@@ -172,7 +183,8 @@ Value find_object_by_name(const FunctionCall& call) {
     return parse_text(call[0].get_text(), call.result_type, call.session.get_format_options());
   } catch (const Error& error) {
     for (const SqlState state :
-         {sql_state::kUndefinedTable, sql_state::kUndefinedObject, sql_state::kInvalidSchemaName}) {
+         {sql_state::kUndefinedTable, sql_state::kUndefinedObject, sql_state::kInvalidSchemaName,
+          sql_state::kUndefinedFunction, sql_state::kAmbiguousFunction}) {
       if (error.get_state() == state) {
         return {};
       }
@@ -181,20 +193,18 @@ Value find_object_by_name(const FunctionCall& call) {
   }
 }
 
-// Walshift has no triggers, extended statistics, partitions or temporary schemas.
-void add_absent_object_functions(FunctionRegistry& registry) {
-  const auto return_null = [](const FunctionCall&) { return Value(); };
-  registry.add_scalar("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
-  registry.add_scalar("pg_get_statisticsobjdef_columns", {kOid}, kText, return_null);
-  registry.add_scalar("pg_is_other_temp_schema", {kOid}, kBool,
-                      [](const FunctionCall&) { return Value::from_bool(false); });
-  for (const char* name : {"pg_partition_ancestors", "pg_partition_tree"}) {
-    registry.add_function({.name = name,
-                           .parameters = {kRegclass},
-                           .result_type = kRegclass,
-                           .output_columns = {{"relid", kRegclass}},
-                           .generate = [](const FunctionCall&) { return make_row_generator({}); }});
+RowGenerator generate_options(const FunctionCall& call) {
+  std::vector<Row> rows;
+  for (const Value& option : call[0].get_array().elements) {
+    if (option.is_null()) {
+      throw Error(sql_state::kNullValueNotAllowed, "an array of options must not contain NULL");
+    }
+    const std::string_view text = option.get_text();
+    const size_t separator = text.find('=');
+    rows.push_back({Value::from_text(text.substr(0, separator)),
+                    make_nullable(separator != text.npos, text.substr(separator + 1))});
   }
+  return make_row_generator(std::move(rows));
 }
 
 }  // namespace
@@ -238,6 +248,8 @@ void add_catalog_functions(FunctionRegistry& registry) {
   add_stable("pg_get_serial_sequence", {kText, kText}, kText, get_serial_sequence);
   add_stable("pg_table_is_visible", {kOid}, kBool, is_object_visible<kRegclass>);
   add_stable("to_regclass", {kText}, kRegclass, find_object_by_name);
+  add_stable("to_regproc", {kText}, kRegproc, find_object_by_name);
+  add_stable("to_regprocedure", {kText}, kRegprocedure, find_object_by_name);
   add_stable("to_regtype", {kText}, kRegtype, find_object_by_name);
   add_stable("to_regnamespace", {kText}, kRegnamespace, find_object_by_name);
   add_stable("pg_type_is_visible", {kOid}, kBool, [](const FunctionCall& call) {
@@ -245,13 +257,20 @@ void add_catalog_functions(FunctionRegistry& registry) {
     return is_user_type(oid) ? is_object_visible<kRegtype>(call)
                              : make_nullable(find_type(oid) != nullptr, true);
   });
+  add_stable("pg_collation_is_visible", {kOid}, kBool, [](const FunctionCall& call) {
+    return make_nullable(
+        std::ranges::count(kCollations, get_oid_argument(call), &CollationInfo::oid) > 0, true);
+  });
   add_stable("pg_relation_is_publishable", {kRegclass}, kBool, [](const FunctionCall& call) {
     return Value::from_bool(find_relation_argument(call).is_table());
   });
   add_stable("pg_encoding_to_char", {kInt4}, kName, [](const FunctionCall& call) {
     return Value::from_text(call[0].get_integer() == kUtf8EncodingId ? "UTF8" : "");
   });
-  add_absent_object_functions(registry);
+  registry.add_function({.name = "pg_options_to_table",
+                         .parameters = {kTextArray},
+                         .output_columns = {{"option_name", kText}, {"option_value", kText}},
+                         .generate = generate_options});
 }
 
 }  // namespace walshift::sql::system

@@ -1,4 +1,5 @@
 // The relation and the functions that return the text of COMMENT ON.
+#include "sql/functions/extensions.h"
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
 #include "sql/virtual_table.h"
@@ -23,7 +24,11 @@ Oid find_object_class(const Catalog& catalog, const catalog::Comment& comment) {
   if (catalog.find_enum(oid) != nullptr) {
     return kTypeCatalogOid;
   }
-  return catalog.find_schema(oid) != nullptr ? kNamespaceCatalogOid : kInvalidOid;
+  if (catalog.find_schema(oid) != nullptr) {
+    return kNamespaceCatalogOid;
+  }
+  return find_installed_extension(catalog, oid).extension != nullptr ? kExtensionCatalogOid
+                                                                     : kInvalidOid;
 }
 
 void add_description_rows(const Catalog& catalog, RowBuilder& rows) {
@@ -45,8 +50,11 @@ Value find_description(const FunctionCall& call, std::string_view class_name, in
   const auto oid = static_cast<Oid>(call[0].get_integer());
   const catalog::Relation relation = catalog.find_relation(oid);
   const catalog::Table* table = (relation ? relation : catalog.find_constraint_owner(oid)).table;
-  const catalog::ObjectComments* comments =
-      catalog.find_comments(table != nullptr ? table->oid : oid);
+  const catalog::Schema* schema =
+      table == nullptr ? find_installed_extension(catalog, oid).schema : nullptr;
+  const catalog::ObjectComments* comments = catalog.find_comments(table    ? table->oid
+                                                                  : schema ? schema->oid
+                                                                           : oid);
   if (comments == nullptr) {
     return {};
   }

@@ -65,7 +65,10 @@ void add_function_catalogs(VirtualTableRegistry& tables, FunctionRegistry& funct
         "proparallel:char=u pronargs:int2 prorettype:oid proargtypes:oidvector proallargtypes:_oid "
         "proargmodes:_char proargnames:_text prosrc:text proacl:_text",
         add_function_rows},
-       {"pg_language", 2612, "oid:oid lanname:name lanowner:oid=10", add_language_rows}});
+       {"pg_language", 2612,
+        "oid:oid lanname:name lanowner:oid=10 lanispl:bool=f lanpltrusted:bool=f "
+        "lanplcallfoid:oid=0 laninline:oid=0 lanvalidator:oid=0 lanacl:_text",
+        add_language_rows}});
   const auto add_description = [&](const char* name, Oid result_type,
                                    Value (*describe)(const Function&)) {
     const auto evaluate = [describe, &functions](const FunctionCall& call) {

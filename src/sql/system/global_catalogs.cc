@@ -2,6 +2,7 @@
 #include "sql/access/privileges.h"
 #include "sql/functions/function_oids.h"
 #include "sql/system/relation_builder.h"
+#include "types/cast.h"
 
 namespace walshift::sql::system {
 namespace {
@@ -23,6 +24,9 @@ void add_type_row(const types::TypeInfo& type, RowBuilder& rows) {
                 {"typelem", type.element_type},
                 {"typarray", type.array_type},
                 {"typinput", get_input_function_oid(type)},
+                {"typoutput", get_format_function_oid(type, FormatFunction::kOutput)},
+                {"typreceive", get_format_function_oid(type, FormatFunction::kReceive)},
+                {"typsend", get_format_function_oid(type, FormatFunction::kSend)},
                 {"typstorage", get_type_storage(type)},
                 {"typcollation", get_type_collation(type)}});
 }
@@ -81,6 +85,32 @@ void add_collation_rows(const Catalog&, RowBuilder& rows) {
   }
 }
 
+// As in PostgreSQL, this omits arrays, and the casts that go through a value's text.
+void add_cast_rows(const Catalog&, RowBuilder& rows) {
+  using enum types::CastContext;
+  const auto is_listed = [](const types::TypeInfo& type) {
+    return type.element_type == kInvalidOid && type.category != types::Category::kPseudo &&
+           type.category != types::Category::kUnknown;
+  };
+  Oid next_oid = 10000;  // Where PostgreSQL's start.
+  for (const types::TypeInfo& source : types::get_all_types()) {
+    for (const types::TypeInfo& target : types::get_all_types()) {
+      const auto can_cast = std::bind_front(types::can_cast, source.oid, target.oid);
+      const bool has_string =
+          types::is_string_type(source.oid) || types::is_string_type(target.oid);
+      if (source.oid != target.oid && is_listed(source) && is_listed(target) &&
+          can_cast(has_string ? kImplicit : kExplicit)) {
+        rows.add_row({{"oid", next_oid++},
+                      {"castsource", source.oid},
+                      {"casttarget", target.oid},
+                      {"castcontext", can_cast(kImplicit)     ? 'i'
+                                      : can_cast(kAssignment) ? 'a'
+                                                              : 'e'}});
+      }
+    }
+  }
+}
+
 void add_database_rows(const Catalog& catalog, RowBuilder& rows) {
   rows.add_row({{"oid", kDatabaseOid},
                 {"datname", rows.get_session().get_database_name()},
@@ -115,11 +145,17 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
           {"pg_type", kTypeCatalogOid,
            "oid:oid typname:name typnamespace:oid=11 typowner:oid=10 typlen:int2 typbyval:bool "
            "typtype:char typcategory:char typispreferred:bool typisdefined:bool=t typdelim:char=, "
-           "typrelid:oid=0 typelem:oid typarray:oid typinput:regproc typstorage:char "
+           "typrelid:oid=0 typelem:oid typarray:oid typinput:regproc typoutput:regproc "
+           "typreceive:regproc typsend:regproc typstorage:char "
            "typnotnull:bool=f typbasetype:oid=0 typtypmod:int4=-1 typndims:int4=0 typcollation:oid "
            "typdefault:text typacl:_text",
            add_type_rows},
-          {"pg_am", 2601, "oid:oid amname:name amtype:char", add_access_method_rows},
+          {"pg_am", 2601, "oid:oid amname:name amhandler:regproc=0 amtype:char",
+           add_access_method_rows},
+          {"pg_opclass", 2616,
+           "oid:oid opcmethod:oid opcname:name opcnamespace:oid=11 opcowner:oid=10 opcintype:oid "
+           "opcdefault:bool=t",
+           add_operator_class_rows},
           {"pg_collation", 3456,
            "oid:oid collname:name collnamespace:oid=11 collowner:oid=10 collprovider:char=d "
            "collisdeterministic:bool=t collencoding:int4=-1",
@@ -129,11 +165,13 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
            "oid:oid datname:name datdba:oid=10 encoding:int4=6 datlocprovider:char=c "
            "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663 "
            "datcollate:text=C "
-           "datctype:text datlocale:text daticulocale:text daticurules:text datacl:_text",
+           "datctype:text datlocale:text daticulocale:text daticurules:text datacl:_text "
+           "datcollversion:text datfrozenxid:xid=0 datminmxid:xid=0",
            add_database_rows},
 
           {"pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name",
            add_enum_rows},
+<<<<<<< HEAD
           {"pg_extension", 3079,
            "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"},
           {"pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
@@ -150,11 +188,30 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
            "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxkeys:int2vector "
            "stxstattarget:int2 stxkind:_char stxexprs:pg_node_tree"},
           {"pg_subscription_rel", 6102, "srsubid:oid srrelid:oid srsubstate:char srsublsn:pg_lsn"},
+||||||| f3cb858 (Restore the tree of 0.2.0)
+          {"pg_extension", 3079,
+           "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"},
+          {"pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
+          {"pg_opclass", 2616,
+           "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcdefault:bool"},
+          {"pg_partitioned_table", 3350,
+           "partrelid:oid partstrat:char partnatts:int2 partattrs:int2vector"},
+          {"pg_policy", 3256,
+           "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
+           "polqual:pg_node_tree polwithcheck:pg_node_tree"},
+          {"pg_range", 3541, "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid"},
+          {"pg_statistic_ext", 3381,
+           "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxkeys:int2vector "
+           "stxstattarget:int2 stxkind:_char stxexprs:pg_node_tree"},
+          {"pg_subscription_rel", 6102, "srsubid:oid srrelid:oid srsubstate:char srsublsn:pg_lsn"},
+=======
+          {"pg_cast", 2605,
+           "oid:oid castsource:oid casttarget:oid castfunc:oid=0 castcontext:char "
+           "castmethod:char=f",
+           add_cast_rows},
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
           {"pg_tablespace", 1213, "oid:oid=1663 spcname:name=pg_default spcowner:oid=10",
            [](const Catalog&, RowBuilder& rows) { rows.add_row({}); }},
-          {"pg_trigger", 2620,
-           "oid:oid tgrelid:oid tgparentid:oid tgname:name tgenabled:char tgisinternal:bool "
-           "tgconstraint:oid"},
       });
 }
 

@@ -73,18 +73,39 @@ void assign_type_limits(types::Type type, RowBuilder& rows) {
     rows.update_last_row({{"numeric_precision_radix", 10}});
   } else if (type.typmod != types::kNoTypmod && types::is_string_type(type.oid)) {
     rows.update_last_row({{"character_maximum_length", type.typmod - types::kTypmodOffset}});
+  } else if (type.oid == types::kDate) {
+    rows.update_last_row({{"datetime_precision", 0}});
+  } else if (type.oid == types::kTime || type.oid == types::kTimestamp ||
+             type.oid == types::kTimestamptz || type.oid == types::kInterval) {
+    // The low half of the modifier has the precision, or all bits set.
+    rows.update_last_row({{"datetime_precision", std::min(type.typmod & 0xFFFF, 6)}});
   }
 }
 
+void assign_identity(const catalog::Column& column, const catalog::Sequence& sequence,
+                     RowBuilder& rows) {
+  rows.update_last_row({{"is_identity", "YES"},
+                        {"identity_generation",
+                         column.identity == catalog::Identity::kAlways ? "ALWAYS" : "BY DEFAULT"},
+                        {"identity_start", std::to_string(sequence.start_value)},
+                        {"identity_increment", std::to_string(sequence.increment)},
+                        {"identity_maximum", std::to_string(sequence.maximum_value)},
+                        {"identity_minimum", std::to_string(sequence.minimum_value)}});
+}
+
 void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
+  const DisplayOptions options = make_display_options(catalog, rows.get_session());
+  std::map<std::pair<Oid, catalog::AttributeNumber>, catalog::SequencePtr> owned_sequences;
+  for (const auto& [oid, sequence] : catalog.list_sequences()) {
+    owned_sequences[{sequence->owner_table_oid, sequence->owner_column}] = sequence;
+  }
   for (const auto& [oid, table] : list_visible_tables(catalog, rows, kColumnPrivileges)) {
     for (const catalog::Column& column : table->columns) {
       if (column.is_dropped) {
         continue;
       }
       const types::TypeInfo type = catalog.get_type_info(column.type.oid);
-      const auto default_text =
-          display_default(column, make_display_options(catalog, rows.get_session()));
+      const auto default_text = display_default(column, options);
       add_table_row(catalog, *table, rows);
       rows.update_last_row(
           {{"column_name", column.name},
@@ -92,8 +113,22 @@ void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
            {"column_default", make_nullable(default_text.has_value(), default_text.value_or(""))},
            {"is_nullable", column.is_not_null ? "NO" : "YES"},
            {"data_type", type.element_type != kInvalidOid ? "ARRAY" : type.sql_name},
-           {"udt_name", type.name},
-           {"is_identity", column.identity == catalog::Identity::kNone ? "NO" : "YES"}});
+           {"udt_name", type.name}});
+      if (const auto sequence = owned_sequences.find({oid, column.number});
+          sequence != owned_sequences.end() && column.identity != catalog::Identity::kNone) {
+        assign_identity(column, *sequence->second, rows);
+      }
+      if (column.is_generated()) {
+        rows.update_last_row(
+            {{"is_generated", "ALWAYS"},
+             {"generation_expression",
+              display_expressions(*find_visible_default(column, options.environment), table.get(),
+                                  options)}});
+      }
+      if (column.collation != types::Collation::kDefault) {
+        rows.update_last_row(
+            {{"collation_name", types::kCollations[static_cast<int>(column.collation)].name}});
+      }
       assign_type_limits(column.type, rows);
       if (const catalog::Enum* definition = catalog.find_enum(types::get_scalar_type(type.oid))) {
         rows.update_last_row({{"data_type", definition->oid == type.oid ? "USER-DEFINED" : "ARRAY"},
@@ -144,6 +179,35 @@ void add_key_column_rows(const Catalog& catalog, RowBuilder& rows) {
   }
 }
 
+// For a foreign key, these are the referenced columns.
+void add_constraint_column_rows(const Catalog& catalog, RowBuilder& rows) {
+  const Authorizer authorizer(rows.get_session());
+  for (const auto& [oid, table] : catalog.list_tables()) {
+    const auto add_columns = [&](std::string_view constraint_name, const catalog::Table& used_table,
+                                 const std::vector<catalog::AttributeNumber>& columns) {
+      if (!authorizer.has_privilege(used_table.oid, privilege::kOwnership)) {
+        return;
+      }
+      for (const std::string& name : used_table.get_column_names(columns)) {
+        add_constraint_row(catalog, used_table, constraint_name, rows);
+        rows.update_last_row({{"column_name", name},
+                              {"constraint_schema", catalog.find_schema(table->schema_oid)->name}});
+      }
+    };
+    for (const catalog::CheckConstraint& check : table->checks) {
+      add_columns(check.name, *table, check.columns);
+    }
+    for (const catalog::Index* index : table->list_indexes()) {
+      if (index->constraint_oid != kInvalidOid) {
+        add_columns(index->name, *table, index->columns);
+      }
+    }
+    for (const catalog::ForeignKey& key : table->foreign_keys) {
+      add_columns(key.name, *catalog.find_table(key.parent_oid), key.parent_columns);
+    }
+  }
+}
+
 }  // namespace
 
 void add_information_schema(VirtualTableRegistry& registry) {
@@ -159,14 +223,21 @@ void add_information_schema(VirtualTableRegistry& registry) {
            "table_catalog:name table_schema:name table_name:name column_name:name "
            "ordinal_position:int4 column_default:varchar is_nullable:varchar data_type:varchar "
            "character_maximum_length:int4 numeric_precision:int4 numeric_precision_radix:int4 "
-           "numeric_scale:int4 udt_schema:name=pg_catalog udt_name:name is_identity:varchar "
-           "is_generated:varchar=NEVER",
+           "numeric_scale:int4 udt_schema:name=pg_catalog udt_name:name is_identity:varchar=NO "
+           "is_generated:varchar=NEVER generation_expression:varchar datetime_precision:int4 "
+           "character_set_name:name collation_name:name identity_generation:varchar "
+           "identity_start:varchar identity_increment:varchar identity_maximum:varchar "
+           "identity_minimum:varchar identity_cycle:varchar=NO",
            add_column_rows},
           {"table_constraints", kInvalidOid,
            "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
            "table_schema:name table_name:name constraint_type:varchar=CHECK "
            "is_deferrable:varchar=NO initially_deferred:varchar=NO",
            add_constraint_rows},
+          {"constraint_column_usage", kInvalidOid,
+           "table_catalog:name table_schema:name table_name:name column_name:name "
+           "constraint_catalog:name constraint_schema:name constraint_name:name",
+           add_constraint_column_rows},
           {"key_column_usage", kInvalidOid,
            "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
            "table_schema:name table_name:name column_name:name ordinal_position:int4",

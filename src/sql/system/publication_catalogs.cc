@@ -30,7 +30,7 @@ std::vector<PublishedTable> list_published_tables(const Catalog& catalog,
   for (auto& [table, columns, row_filter] : tables) {
     const bool has_all_columns = columns.empty();
     for (const catalog::Column& column : table->columns) {
-      if (has_all_columns && !column.is_dropped) {
+      if (has_all_columns && publication.includes_by_default(column)) {
         columns.push_back(column.number);
       }
     }
@@ -54,6 +54,7 @@ void add_publication_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"pubupdate", actions.has_update},
                   {"pubdelete", actions.has_delete},
                   {"pubtruncate", actions.has_truncate},
+                  {"pubgencols", publication->has_generated_columns ? 's' : 'n'},
                   {"pubviaroot", publication->is_via_partition_root}});
   }
 }
@@ -71,9 +72,16 @@ void add_member_table_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_member_schema_rows(const Catalog& catalog, RowBuilder& rows) {
+<<<<<<< HEAD
   for (const auto& [oid, publication] : get_current_publications(catalog, rows)) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  for (const auto& [oid, publication] : catalog.get_publications()) {
+=======
+  Oid entry_oid = UINT32_MAX;  // An entry has no stored OID.
+  for (const auto& [oid, publication] : catalog.get_publications()) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     for (const Oid schema_oid : publication->schema_oids) {
-      rows.add_row({{"pnpubid", oid}, {"pnnspid", schema_oid}});
+      rows.add_row({{"oid", --entry_oid}, {"pnpubid", oid}, {"pnnspid", schema_oid}});
     }
   }
 }
@@ -118,14 +126,15 @@ void add_publication_catalogs(VirtualTableRegistry& tables, FunctionRegistry& fu
   add_relations(
       tables, "pg_catalog",
       {
-          {"pg_publication", 6104,
+          {"pg_publication", kPublicationCatalogOid,
            "oid:oid pubname:name pubowner:oid=10 puballtables:bool pubinsert:bool pubupdate:bool "
-           "pubdelete:bool pubtruncate:bool pubviaroot:bool pubgencols:char=n",
+           "pubdelete:bool pubtruncate:bool pubviaroot:bool pubgencols:char",
            add_publication_rows},
-          {"pg_publication_rel", 6106,
+          {"pg_publication_rel", kPublicationTableCatalogOid,
            "oid:oid prpubid:oid prrelid:oid prqual:pg_node_tree prattrs:int2vector",
            add_member_table_rows},
-          {"pg_publication_namespace", 6237, "pnpubid:oid pnnspid:oid", add_member_schema_rows},
+          {"pg_publication_namespace", 6237, "oid:oid pnpubid:oid pnnspid:oid",
+           add_member_schema_rows},
           {"pg_publication_tables", kInvalidOid,
            "pubname:name schemaname:name tablename:name attnames:_name rowfilter:text",
            add_published_table_rows},

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "sql/functions/registry.h"
 #include "sql/virtual_table.h"
 #include "transaction/transaction.h"
 #include "types/format.h"
@@ -28,6 +29,30 @@ catalog::CatalogPtr hide_replacements(const catalog::CatalogPtr& catalog) {
   return changes.empty() ? catalog : catalog->apply_changes(changes);
 }
 
+// The parsed form of a RelationDefinition.
+struct Relation {
+  explicit Relation(const RelationDefinition& definition) : add_rows(definition.add_rows) {
+    for (const auto column : absl::StrSplit(std::string(definition.columns), ' ')) {
+      const std::vector<std::string> parts = absl::StrSplit(column, absl::ByAnyChar(":="));
+      const types::Type type = types::resolve_type(parts.at(1));
+      columns.push_back({parts[0], type});
+      defaults.push_back(parts.size() > 2 ? types::parse_text(parts[2], type) : types::Value());
+    }
+  }
+
+  VirtualRows read_rows(SessionContext& session, std::span<const types::Value> arguments) const {
+    RowBuilder builder(columns, defaults, session, arguments);
+    if (add_rows != nullptr) {
+      add_rows(*hide_replacements(session.get_transaction().get_catalog()), builder);
+    }
+    return builder.release_rows();
+  }
+
+  std::vector<VirtualColumn> columns;
+  types::Row defaults;
+  decltype(RelationDefinition::add_rows) add_rows;
+};
+
 }  // namespace
 
 const VirtualTableRegistry::Tables& RowBuilder::get_virtual_tables() const {
@@ -50,23 +75,34 @@ void RowBuilder::update_last_row(std::initializer_list<Assignment> assignments) 
 void add_relations(VirtualTableRegistry& registry, std::string_view schema_name,
                    std::initializer_list<RelationDefinition> definitions) {
   for (const RelationDefinition& definition : definitions) {
-    VirtualTable table{std::string(schema_name), std::string(definition.name), definition.oid};
-    types::Row defaults;
-    for (const auto column : absl::StrSplit(std::string(definition.columns), ' ')) {
-      const std::vector<std::string> parts = absl::StrSplit(column, absl::ByAnyChar(":="));
-      const types::Type type = types::resolve_type(parts.at(1));
-      table.columns.push_back({parts[0], type});
-      defaults.push_back(parts.size() > 2 ? types::parse_text(parts[2], type) : types::Value());
-    }
-    table.read_rows = [columns = table.columns, defaults,
-                       add_rows = definition.add_rows](SessionContext& session) {
-      RowBuilder builder(columns, defaults, session);
-      if (add_rows != nullptr) {
-        add_rows(*hide_replacements(session.get_transaction().get_catalog()), builder);
-      }
-      return builder.release_rows();
-    };
-    registry.add_table(std::move(table));
+    const Relation relation(definition);
+    registry.add_table(
+        {std::string(schema_name), std::string(definition.name), definition.oid, relation.columns,
+         [relation](SessionContext& session) { return relation.read_rows(session, {}); }});
+  }
+}
+
+void add_table_function(FunctionRegistry& registry, const RelationDefinition& definition,
+                        std::vector<FunctionParameter> parameters) {
+  const Relation relation(definition);
+  Function function{.name = std::string(definition.name),
+                    .parameters = std::move(parameters),
+                    .volatility = Volatility::kVolatile,
+                    .is_strict = false,
+                    .generate = [relation](const FunctionCall& call) {
+                      return make_row_generator(relation.read_rows(call.session, call.arguments));
+                    }};
+  for (const VirtualColumn& column : relation.columns) {
+    function.output_columns.push_back({column.name, column.type.oid});
+  }
+  registry.add_function(std::move(function));
+}
+
+void visit_column_oids(const catalog::Catalog& catalog,
+                       const std::function<void(const catalog::Table&, Oid first_oid)>& visitor) {
+  Oid first_oid = UINT32_MAX;
+  for (const auto& [oid, table] : catalog.list_tables()) {
+    visitor(*table, first_oid -= table->columns.size());
   }
 }
 

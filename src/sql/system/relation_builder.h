@@ -7,6 +7,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/access/privileges.h"
+#include "sql/functions/function.h"
 #include "sql/session_context.h"
 #include "sql/system/system_catalog.h"
 #include "sql/virtual_table.h"
@@ -47,8 +48,11 @@ class RowBuilder {
   };
 
   RowBuilder(std::span<const VirtualColumn> columns, const types::Row& defaults,
-             SessionContext& session)
-      : columns_(columns), defaults_(defaults), session_(session) {}
+             SessionContext& session, std::span<const types::Value> arguments)
+      : columns_(columns), defaults_(defaults), session_(session), arguments_(arguments) {}
+
+  // Empty unless the rows are the result of a function.
+  std::span<const types::Value> get_arguments() const { return arguments_; }
 
   SessionContext& get_session() const { return session_; }
   const VirtualTableRegistry::Tables& get_virtual_tables() const;
@@ -63,6 +67,7 @@ class RowBuilder {
   std::span<const VirtualColumn> columns_;
   const types::Row& defaults_;
   SessionContext& session_;
+  std::span<const types::Value> arguments_;
   VirtualRows rows_;
 };
 
@@ -78,6 +83,10 @@ struct RelationDefinition {
 void add_relations(VirtualTableRegistry& registry, std::string_view schema_name,
                    std::initializer_list<RelationDefinition> definitions);
 
+// Adds a function that returns the rows of `definition`.
+void add_table_function(FunctionRegistry& registry, const RelationDefinition& definition,
+                        std::vector<FunctionParameter> parameters = {});
+
 // Returns the catalog of the session's transaction, valid until the session next waits.
 const catalog::Catalog& get_session_catalog(SessionContext& session);
 
@@ -88,6 +97,10 @@ void add_publication_catalogs(VirtualTableRegistry& tables, FunctionRegistry& fu
 void add_access_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_comment_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_function_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_extension_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_absent_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_dependency_catalogs(VirtualTableRegistry& registry);
+void add_sequence_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_size_functions(FunctionRegistry& registry);
 void add_information_schema(VirtualTableRegistry& registry);
 void add_catalog_functions(FunctionRegistry& registry);
@@ -95,11 +108,21 @@ void add_catalog_functions(FunctionRegistry& registry);
 // The OIDs of the catalogs, which identify kinds of objects in pg_depend and pg_description.
 inline constexpr Oid kTypeCatalogOid = 1247;
 inline constexpr Oid kClassCatalogOid = 1259;
+inline constexpr Oid kDefaultCatalogOid = 2604;
 inline constexpr Oid kConstraintCatalogOid = 2606;
 inline constexpr Oid kNamespaceCatalogOid = 2615;
+inline constexpr Oid kExtensionCatalogOid = 3079;
+inline constexpr Oid kPublicationCatalogOid = 6104;
+inline constexpr Oid kPublicationTableCatalogOid = 6106;
 
 inline constexpr Oid kHeapMethodOid = 2;
 inline constexpr Oid kBtreeMethodOid = 403;
+
+// A column's default and its NOT NULL constraint have no stored OID. `visitor` receives each table
+// and the OID that these have for its first column; those of the next columns follow it. They
+// are above any stored OID, and are valid only within `catalog`.
+void visit_column_oids(const catalog::Catalog& catalog,
+                       const std::function<void(const catalog::Table&, Oid first_oid)>& visitor);
 
 // Returns the value of a column such as pg_class.relacl.
 types::Value make_grant_list(const catalog::Catalog& catalog, Oid object_oid);

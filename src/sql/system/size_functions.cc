@@ -1,14 +1,24 @@
 // The functions that report the row store's estimates of sizes.
+#include <re2/re2.h>
+
+#include <cmath>
+
 #include "sql/access/privileges.h"
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
 #include "transaction/database.h"
+#include "transaction/transaction.h"
+#include "transaction/value/value_keys.h"
 #include "types/cast.h"
+#include "types/text.h"
 
 namespace walshift::sql::system {
 namespace {
 
 using namespace types;
+
+// The setting block_size. A tool that copies by ctid range skips a table that has no whole block.
+constexpr uint64_t kBlockSize = 8192;
 
 struct Parts {
   bool includes_relation;
@@ -19,8 +29,10 @@ uint64_t estimate_size(const catalog::Relation& relation, Parts parts, SessionCo
   const transaction::Database& database = session.get_transaction().get_database();
   uint64_t size = 0;
   if (relation.is_table()) {
-    size +=
-        parts.includes_relation ? database.estimate_storage_size(relation.table->storage_id) : 0;
+    if (const catalog::StorageId storage_id = relation.table->storage_id; parts.includes_relation) {
+      size += std::max(database.estimate_storage_size(storage_id), kBlockSize) +
+              database.get_store().estimate_size(transaction::make_value_range(storage_id));
+    }
     for (const catalog::Index& index : relation.table->indexes) {
       size += parts.includes_indexes ? database.estimate_storage_size(index.storage_id) : 0;
     }
@@ -68,6 +80,22 @@ Value format_size(const FunctionCall& call) {
   }
 }
 
+Value parse_size(const FunctionCall& call) {
+  static const RE2 pattern(
+      R"((?i)\s*([-+]?(?:\d+\.?\d*|\.\d+)(?:e[-+]?\d+)?)\s*(?:bytes|([kmgtp]?)b)?\s*)");
+  std::string number;
+  std::string prefix;
+  if (!RE2::FullMatch(call[0].get_text(), pattern, &number, &prefix)) {
+    throw Error(sql_state::kInvalidParameterValue, "invalid size: \"{}\"", call[0].get_text());
+  }
+  const size_t power = std::string_view(" kmgtp").find(convert_to_lower(prefix));
+  // A long double represents every int8 exactly.
+  const long double size =
+      std::round(std::ldexp(std::strtold(number.c_str(), nullptr), static_cast<int>(10 * power)));
+  return Value::from_integer(
+      check_integer_range(static_cast<__int128>(std::clamp(size, -0x1p64L, 0x1p64L)), kInt8));
+}
+
 }  // namespace
 
 void add_size_functions(FunctionRegistry& registry) {
@@ -83,6 +111,7 @@ void add_size_functions(FunctionRegistry& registry) {
     registry.add_scalar("pg_database_size", {type}, kInt8, get_database_size,
                         Volatility::kVolatile);
   }
+  registry.add_scalar("pg_size_bytes", {kText}, kInt8, parse_size);
   for (const Oid type : {kInt8, kNumeric}) {
     registry.add_scalar("pg_size_pretty", {type}, kText, format_size);
   }

@@ -1,6 +1,7 @@
-// The catalogs that describe schemas, tables, indexes and sequences.
+// The catalogs that describe schemas, tables and indexes.
 #include "sql/binder/column_name.h"
 #include "sql/system/relation_builder.h"
+#include "sql/system/statistics_catalogs.h"
 
 namespace walshift::sql::system {
 namespace {
@@ -53,6 +54,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
                           {"relchecks", table->checks.size()},
                           {"relhastriggers", has_triggers(*table)},
                           {"relreplident", table->replica_identity}});
+    assign_size_estimates(*table, rows);
     for (const catalog::Index* index : indexes) {
       add_class(*index, table->schema_oid, 'i', list_all_columns(*index).size());
       rows.update_last_row({{"relam", kBtreeMethodOid}, {"relfilenode", index->storage_id}});
@@ -74,6 +76,10 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"attnum", number},
                   {"atttypmod", column.type.typmod},
                   {"attndims", type.element_type != kInvalidOid},
+                  {"attalign", type.length == 1   ? 'c'
+                               : type.length == 2 ? 's'
+                               : type.length == 8 ? 'd'
+                                                  : 'i'},
                   {"attstorage", get_type_storage(type)},
                   {"attcollation", get_type_collation(type)}});
   };
@@ -83,11 +89,18 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
     }
   }
   for (const auto& [oid, table] : catalog.list_tables()) {
+    types::Row missing_values(table->columns.size());
+    types::decode_row(table->missing_values, missing_values);
     for (const catalog::Column& column : table->columns) {
       // The type of a dropped column can be dropped too.
       const bool has_type = !column.is_dropped || !types::is_user_type(column.type.oid);
       add_attribute(oid, column.number,
                     VirtualColumn{column.name, has_type ? column.type : types::kInt4});
+      // PostgreSQL would reject a dump that has this option.
+      if (column.is_reservable &&
+          rows.get_session().find_setting("application_name") != "pg_dump") {
+        rows.update_last_row({{"attoptions", std::vector<std::string>{"reservable=true"}}});
+      }
       if (column.collation != types::Collation::kDefault) {
         rows.update_last_row(
             {{"attcollation", types::kCollations[static_cast<int>(column.collation)].oid}});
@@ -96,8 +109,14 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
           {{"attnotnull", column.is_not_null},
            {"atthasdef", find_visible_default(column, options.environment).has_value()},
            {"attidentity", column.identity},
+           {"attgenerated", column.is_generated() ? 's' : '\0'},
            {"attisdropped", column.is_dropped},
            {"atttypid", column.is_dropped ? kInvalidOid : column.type.oid}});
+      if (const types::Value& value = missing_values[column.number - 1];
+          !value.is_null() && !column.is_dropped) {
+        const std::vector texts{types::format_text(value, column.type.oid, options.format_options)};
+        rows.update_last_row({{"atthasmissing", true}, {"attmissingval", texts}});
+      }
     }
     for (const catalog::Index* index : table->list_indexes()) {
       const std::vector<std::string> names = list_index_column_names(*table, *index);
@@ -113,13 +132,16 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
 
 void add_default_rows(const Catalog& catalog, RowBuilder& rows) {
   const DisplayOptions options = make_display_options(catalog, rows.get_session());
-  for (const auto& [oid, table] : catalog.list_tables()) {
-    for (const catalog::Column& column : table->columns) {
+  visit_column_oids(catalog, [&](const catalog::Table& table, Oid first_oid) {
+    for (const catalog::Column& column : table.columns) {
       if (const auto text = find_visible_default(column, options.environment)) {
-        rows.add_row({{"adrelid", oid}, {"adnum", column.number}, {"adbin", *text}});
+        rows.add_row({{"oid", first_oid + column.number - 1},
+                      {"adrelid", table.oid},
+                      {"adnum", column.number},
+                      {"adbin", *text}});
       }
     }
-  }
+  });
 }
 
 void add_index_rows(const Catalog& catalog, RowBuilder& rows) {
@@ -167,7 +189,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"contype", type},
                   {"conrelid", table.oid},
                   {"conkey", constraint.columns},
-                  {"connoinherit", type != 'c'}});
+                  {"connoinherit", type != 'c' && type != 'n'}});
   };
   for (const auto& [oid, table] : catalog.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
@@ -193,32 +215,17 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
       rows.update_last_row({{"convalidated", check.is_validated}});
     }
   }
-}
-
-void add_sequence_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, sequence] : catalog.list_sequences()) {
-    rows.add_row({{"seqrelid", oid},
-                  {"seqtypid", sequence->type_oid},
-                  {"seqstart", sequence->start_value},
-                  {"seqincrement", sequence->increment},
-                  {"seqmax", sequence->maximum_value},
-                  {"seqmin", sequence->minimum_value}});
-  }
-}
-
-// Clients read pg_depend to find the sequence of a column.
-void add_dependency_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, sequence] : catalog.list_sequences()) {
-    if (const catalog::Table* table = catalog.find_table(sequence->owner_table_oid)) {
-      const catalog::Column& column = table->get_column(sequence->owner_column);
-      rows.add_row({{"classid", kClassCatalogOid},
-                    {"objid", oid},
-                    {"refclassid", kClassCatalogOid},
-                    {"refobjid", table->oid},
-                    {"refobjsubid", column.number},
-                    {"deptype", column.identity == catalog::Identity::kNone ? 'a' : 'i'}});
+  visit_column_oids(catalog, [&](const catalog::Table& table, Oid first_oid) {
+    for (const catalog::Column& column : table.columns) {
+      if (column.is_not_null && !column.is_dropped) {
+        // pg_dump omits exactly this name, so it is not truncated.
+        const catalog::CheckConstraint constraint{
+            .name = fmt::format("{}_{}_not_null", table.name, column.name),
+            .columns = {column.number}};
+        add_constraint(table, first_oid + column.number - 1, constraint, 'n');
+      }
     }
-  }
+  });
 }
 
 void add_view_rows(const Catalog& catalog, RowBuilder& rows) {
@@ -261,6 +268,19 @@ void add_index_view_rows(const Catalog& catalog, RowBuilder& rows) {
   }
 }
 
+// Scans are counted by table, so the counters of an index are NULL.
+void add_index_activity_rows(const Catalog& catalog, RowBuilder& rows) {
+  for (const auto& [oid, table] : catalog.list_tables()) {
+    for (const catalog::Index* index : table->list_indexes()) {
+      rows.add_row({{"relid", oid},
+                    {"indexrelid", index->oid},
+                    {"schemaname", catalog.find_schema(table->schema_oid)->name},
+                    {"relname", table->name},
+                    {"indexrelname", index->name}});
+    }
+  }
+}
+
 }  // namespace
 
 void add_table_catalogs(VirtualTableRegistry& registry) {
@@ -276,16 +296,18 @@ void add_table_catalogs(VirtualTableRegistry& registry) {
            "relkind:char relnatts:int2 relchecks:int2=0 relhasrules:bool=f relhastriggers:bool=f "
            "relhassubclass:bool=f relrowsecurity:bool=f relforcerowsecurity:bool=f "
            "relispopulated:bool=t relreplident:char=n relispartition:bool=f relacl:_text "
-           "reloptions:_text relpartbound:pg_node_tree",
+           "reloptions:_text relpartbound:pg_node_tree relallvisible:int4=0 relallfrozen:int4=0 "
+           "relfrozenxid:xid=0 relminmxid:xid=0",
            add_class_rows},
           {"pg_attribute", 1249,
            "attrelid:oid attname:name atttypid:oid attlen:int2 attnum:int2 atttypmod:int4 "
            "attndims:int2 attstorage:char attcompression:char= attnotnull:bool=f atthasdef:bool=f "
            "attidentity:char= attgenerated:char= attisdropped:bool=f attislocal:bool=t "
            "attinhcount:int2=0 attcollation:oid attstattarget:int2 attacl:_text attoptions:_text "
-           "attfdwoptions:_text",
+           "attfdwoptions:_text attalign:char atthasmissing:bool=f attmissingval:_text",
            add_attribute_rows},
-          {"pg_attrdef", 2604, "adrelid:oid adnum:int2 adbin:pg_node_tree", add_default_rows},
+          {"pg_attrdef", kDefaultCatalogOid, "oid:oid adrelid:oid adnum:int2 adbin:pg_node_tree",
+           add_default_rows},
           {"pg_index", 2610,
            "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
            "indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f indimmediate:bool=t "
@@ -300,20 +322,16 @@ void add_table_catalogs(VirtualTableRegistry& registry) {
            "confmatchtype:char conislocal:bool=t coninhcount:int2=0 connoinherit:bool "
            "conperiod:bool=f conkey:_int2 confkey:_int2",
            add_constraint_rows},
-          {"pg_sequence", 2224,
-           "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
-           "seqcache:int8=1 seqcycle:bool=f",
-           add_sequence_rows},
-          {"pg_depend", 2608,
-           "classid:oid objid:oid objsubid:int4=0 refclassid:oid refobjid:oid refobjsubid:int4 "
-           "deptype:char",
-           add_dependency_rows},
           {"pg_tables", kInvalidOid,
            "schemaname:name tablename:name tableowner:name tablespace:name hasindexes:bool "
            "hasrules:bool=f hastriggers:bool=f rowsecurity:bool=f",
            add_table_view_rows},
           {"pg_views", kInvalidOid, "schemaname:name viewname:name viewowner:name definition:text",
            add_view_rows},
+          {"pg_stat_user_indexes", kInvalidOid,
+           "relid:oid indexrelid:oid schemaname:name relname:name indexrelname:name idx_scan:int8 "
+           "idx_tup_read:int8 idx_tup_fetch:int8",
+           add_index_activity_rows},
           {"pg_indexes", kInvalidOid,
            "schemaname:name tablename:name indexname:name tablespace:name indexdef:text",
            add_index_view_rows},

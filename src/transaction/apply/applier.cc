@@ -3,6 +3,7 @@
 #include "runtime/task.h"
 #include "transaction/keys.h"
 #include "transaction/record/commit_record.h"
+#include "transaction/value/inline_rows.h"
 
 namespace walshift::transaction {
 
@@ -12,6 +13,7 @@ Applier::Applier(storage::Store& store, catalog::History& history)
     : store_(store),
       history_(history),
       stored_lsn_(store.get_applied_lsn()),
+<<<<<<< HEAD
       stager_(store, batch_) {
   history_.set_change_reader([&store](Lsn lsn) {
     runtime::yield_if_due(runtime::Interrupts::kNone);
@@ -20,6 +22,12 @@ Applier::Applier(storage::Store& store, catalog::History& history)
                ? std::optional(std::move(changes))
                : std::nullopt;
   });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      stager_(store, batch_) {
+=======
+      values_(store, batch_),
+      stager_(store, batch_, values_) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::string encoded_history;
   if (store_.read_value(nullptr, make_system_key(SystemKey::kCatalogHistory), encoded_history)) {
     history_.restore(encoded_history);
@@ -44,11 +52,14 @@ void Applier::apply_record(const wal::Record& record) {
   if (lsn <= stored_lsn_) {
     return;
   }
+  xids_.track_record(record);
   switch (record.type) {
     case wal::RecordType::kLeanTransaction:
     case wal::RecordType::kRichTransaction:
     case wal::RecordType::kSequence:
       return apply_entries(record);
+    case wal::RecordType::kStatistics:
+      return statistics_.apply_record(record.payload, lsn, *catalog_, batch_);
     case wal::RecordType::kChunk: {
       const auto [begin_lsn, entries] = wal::split_chunked_payload(record.payload);
       return stager_.add_chunk(begin_lsn, entries, *catalog_, lsn);
@@ -72,11 +83,21 @@ void Applier::apply_entries(const wal::Record& record) {
   while (const std::optional<Entry> entry = reader.read_entry()) {
     if (const auto mutation_type = get_mutation_type(entry->type)) {
       stager_.drain_key(entry->key);
-      batch_.add_mutation({*mutation_type, record.end_lsn, entry->key, entry->value});
+      if (entry->type == EntryType::kUpdate && moves_values_out(entry->old_row, entry->value))
+          [[unlikely]] {
+        std::string row;
+        types::append_patched_row(row, entry->old_row, entry->value);
+        batch_.add_mutation({MutationType::kPut, record.end_lsn, entry->key, row});
+      } else {
+        batch_.add_mutation({*mutation_type, record.end_lsn, entry->key, entry->value});
+      }
     } else if (entry->type == EntryType::kCatalogChange) {
       catalog_changes += entry->value;
+    } else {
+      values_.apply_entry(*entry, record.end_lsn);
     }
   }
+  values_.finish_commit(record.end_lsn);
   commit_catalog_changes(catalog_changes, record.end_lsn);
 }
 
@@ -97,7 +118,9 @@ void Applier::apply_catalog_changes(std::span<const catalog::Change> changes, Ls
   catalog::CatalogPtr successor = catalog_->apply_changes(changes);
   for (const catalog::StorageId storage_id :
        catalog_->list_dropped_storage_ids(changes, *successor)) {
+    statistics_.drop_storage(storage_id, lsn, batch_);
     batch_.erase_range(storage::make_prefix_range(make_storage_prefix(storage_id)));
+    values_.retire_storage(storage_id, lsn);
   }
   for (const catalog::Change& change : changes) {
     const catalog::Sequence* old_sequence = catalog_->find_sequence(change.oid);
@@ -134,6 +157,8 @@ bool Applier::write_batch(Lsn lsn) {
   if (const Lsn discard_lsn = discard_lsn_.exchange(kInvalidLsn); discard_lsn != kInvalidLsn) {
     discard_history(discard_lsn, lsn);
   }
+  statistics_.count_changes(batch_);
+  xids_.write_changes(batch_, lsn);
   store_.write_batch(batch_, lsn);
   stager_.on_batch_written();
   history_.release_catalogs();
@@ -141,8 +166,17 @@ bool Applier::write_batch(Lsn lsn) {
   return true;
 }
 
+bool Applier::reclaim_value_slice() {
+  const bool has_changes = values_.reclaim_slice(stored_lsn_);
+  if (has_changes) {
+    store_.write_batch(batch_, stored_lsn_);
+  }
+  return has_changes;
+}
+
 void Applier::drain_overlay_slice() {
   stager_.drain_slice(*catalog_);
+  statistics_.count_changes(batch_);
   store_.write_batch(batch_, stored_lsn_);
 }
 

@@ -5,6 +5,8 @@
 
 #include "catalog/history.h"
 #include "transaction/apply/chunk_stager.h"
+#include "transaction/apply/statistics_registry.h"
+#include "transaction/apply/xid_tracker.h"
 #include "wal/record.h"
 
 namespace walshift::transaction {
@@ -26,14 +28,19 @@ class Applier {
   void drain_overlay_slice();
   const std::vector<Overlay>& get_overlays() const { return stager_.get_overlays(); }
 
+  // Like drain_overlay_slice, for ValueReclaimer::reclaim_slice, whose result it returns.
+  bool reclaim_value_slice();
+
   // `version` is the cluster version at `lsn`.
   void request_history_discard(Lsn lsn, FormatVersion version) {
     discard_version_ = version;
     discard_lsn_ = lsn;
   }
 
+  const StatisticsRegistry& get_statistics() const { return statistics_; }
   Lsn get_stored_lsn() const { return stored_lsn_; }
   const catalog::CatalogPtr& get_catalog() const { return catalog_; }
+  ValueReclaimer& get_value_reclaimer() { return values_; }
 
  private:
   void apply_entries(const wal::Record& record);
@@ -43,10 +50,13 @@ class Applier {
 
   storage::Store& store_;
   catalog::History& history_;
+  StatisticsRegistry statistics_{store_};
   Lsn stored_lsn_;
   catalog::CatalogPtr catalog_;
   storage::Batch batch_;
+  ValueReclaimer values_;
   ChunkStager stager_;
+  XidTracker xids_{store_};
   std::vector<Lsn> catalog_change_lsns_;  // Of the stored SystemKey::kCatalogChanges, ascending.
   std::atomic<Lsn> discard_lsn_ = kInvalidLsn;
   std::atomic<FormatVersion> discard_version_ = kFormatVersion1;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "transaction/keys.h"
+#include "transaction/subscription_keys.h"
 #include "types/row_codec.h"
 
 namespace walshift::transaction {
@@ -46,10 +47,14 @@ void visit_system_values(const storage::Store& store, SystemKey kind, const auto
   }
 }
 
+bool has_storage(const catalog::Catalog& catalog, StorageId storage_id) {
+  return storage_id == kSubscriptionStorageId || catalog.find_storage_owner(storage_id);
+}
+
 }  // namespace
 
-ChunkStager::ChunkStager(const storage::Store& store, storage::Batch& batch)
-    : store_(store), batch_(batch) {
+ChunkStager::ChunkStager(const storage::Store& store, storage::Batch& batch, ValueReclaimer& values)
+    : store_(store), batch_(batch), values_(values) {
   visit_system_values(store, SystemKey::kOpenTransaction, [&](ByteReader reader) {
     const auto begin_lsn = reader.read_fixed<Lsn>();
     open_transactions_[begin_lsn] = {read_storage_ids(reader), read_storage_ids(reader),
@@ -87,10 +92,11 @@ void ChunkStager::add_chunk(Lsn begin_lsn, std::string_view entries,
       is_state_changed = true;
     }
     if (!type) {
+      values_.apply_entry(*entry, lsn);
       continue;
     }
     const StorageId storage_id = get_storage_id(entry->key);
-    if (!catalog.find_storage_owner(storage_id)) {
+    if (!has_storage(catalog, storage_id)) {
       is_state_changed |= add_storage_id(transaction.new_storage_ids, storage_id);
       batch_.add_mutation({*type, lsn, entry->key, entry->value});
       continue;
@@ -107,6 +113,7 @@ void ChunkStager::add_chunk(Lsn begin_lsn, std::string_view entries,
     }
     batch_.add_mutation({MutationType::kPut, lsn, key.assign(prefix).append(entry->key), value});
   }
+  values_.finish_chunk(begin_lsn, lsn);
   if (is_state_changed) {
     value.clear();
     ByteWriter writer(value);
@@ -127,6 +134,7 @@ ChunkStager::OpenTransaction ChunkStager::take_open_transaction(Lsn begin_lsn, L
 }
 
 std::string ChunkStager::commit_transaction(Lsn begin_lsn, Lsn lsn) {
+  values_.end_chunked_transaction(begin_lsn, lsn, /*is_committed=*/true);
   OpenTransaction transaction = take_open_transaction(begin_lsn, lsn);
   if (!transaction.staged_storage_ids.empty()) {
     overlays_.push_back({begin_lsn, lsn, std::move(transaction.staged_storage_ids)});
@@ -136,6 +144,7 @@ std::string ChunkStager::commit_transaction(Lsn begin_lsn, Lsn lsn) {
 }
 
 void ChunkStager::abort_transaction(Lsn begin_lsn, Lsn lsn) {
+  values_.end_chunked_transaction(begin_lsn, lsn, /*is_committed=*/false);
   const OpenTransaction transaction = take_open_transaction(begin_lsn, lsn);
   if (!transaction.staged_storage_ids.empty()) {
     batch_.erase_range(storage::make_prefix_range(make_staging_prefix(begin_lsn)));
@@ -146,6 +155,7 @@ void ChunkStager::abort_transaction(Lsn begin_lsn, Lsn lsn) {
 }
 
 void ChunkStager::abort_open_transactions(Lsn lsn) {
+  values_.abort_open_transactions(lsn);
   while (!open_transactions_.empty()) {
     abort_transaction(open_transactions_.begin()->first, lsn);
   }
@@ -172,7 +182,7 @@ void ChunkStager::drain_slice(const catalog::Catalog& catalog) {
   for (size_t count = 0, size = 0; !overlay.storage_ids.empty();
        overlay.storage_ids.pop_back(), overlay.drain_key.clear()) {
     const StorageId storage_id = overlay.storage_ids.back();
-    if (!catalog.find_storage_owner(storage_id)) {
+    if (!has_storage(catalog, storage_id)) {
       continue;  // A storage that has been dropped must stay empty.
     }
     const storage::KeyRange range = storage::make_prefix_range(make_storage_prefix(storage_id));

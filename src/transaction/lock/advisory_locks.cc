@@ -21,22 +21,34 @@ std::string make_lock_key(const Transaction& transaction, const AdvisoryKey& key
 
 }  // namespace
 
+std::optional<AdvisoryKey> decode_advisory_key(const LockStatus& lock) {
+  std::string prefix = make_system_key(SystemKey::kAdvisoryLock);
+  prefix.resize(prefix.size() - sizeof(uint64_t));
+  if (!lock.key.starts_with(prefix)) {
+    return std::nullopt;
+  }
+  return AdvisoryKey{
+      ByteReader(std::string_view(lock.key).substr(prefix.size())).read_big_endian<uint64_t>(),
+      lock.key.back() == '2', lock.mode < LockMode::kExclusive};
+}
+
 // The lock table merges the requests of one owner for one mode. The two lifetimes therefore use
 // different modes with the same conflicts.
 bool AdvisoryLocks::acquire_transaction_lock(Transaction& transaction, const AdvisoryKey& key,
                                              bool should_wait) {
   const std::string lock_key = make_lock_key(transaction, key);
-  return transaction.get_workspace().lock_advisory_key(
+  return transaction.get_context().get_write_state().lock_advisory_key(
       lock_key, key.is_shared ? LockMode::kRowShare : LockMode::kExclusive, should_wait,
-      transaction.get_lock_deadline());
+      transaction.get_context().get_lock_deadline());
 }
 
 bool AdvisoryLocks::acquire_session_lock(Transaction& transaction, const AdvisoryKey& key,
                                          bool should_wait) {
   const std::string lock_key = make_lock_key(transaction, key);
-  if (&transaction.get_primary_state() != primary_state_.get()) {
+  if (const auto& state = transaction.get_context().share_primary_state();
+      state != primary_state_) {
     release_session_locks();
-    primary_state_ = transaction.primary_state_;
+    primary_state_ = state;
   }
   SessionLock& lock = session_locks_[key];
   const absl::Cleanup erase_unless_held = [&] {
@@ -53,7 +65,7 @@ bool AdvisoryLocks::acquire_session_lock(Transaction& transaction, const Advisor
     lock.request.mode = key.is_shared ? LockMode::kRowExclusive : LockMode::kAccessExclusive;
     const LockTable::AcquireOptions options{
         .should_wait = should_wait,
-        .deadline = transaction.get_lock_deadline(),
+        .deadline = transaction.get_context().get_lock_deadline(),
         .is_waiting = transaction.get_options().is_waiting_for_lock};
     if (primary_state_->get_lock_table().acquire_lock(lock_key, lock.request, options).outcome ==
         LockTable::Outcome::kUnavailable) {

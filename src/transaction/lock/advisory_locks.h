@@ -19,6 +19,9 @@ struct AdvisoryKey {
   auto operator<=>(const AdvisoryKey&) const = default;
 };
 
+// Returns nullopt unless `lock` is an advisory lock.
+std::optional<AdvisoryKey> decode_advisory_key(const LockStatus& lock);
+
 // The advisory locks of one session. They are in the primary's lock table, so they take part in
 // deadlock detection and end with the term. Not thread-safe.
 class AdvisoryLocks {

@@ -7,11 +7,16 @@
 
 #include <algorithm>
 #include <array>
-#include <mutex>
+#include <bit>
 #include <random>
 
+#include "common/check.h"
 #include "common/checksum.h"
+#include "common/mutex.h"
 #include "runtime/wait.h"
+#include "transaction/keys.h"
+#include "transaction/lock/escrow.h"
+#include "transaction/lock/fast_path_locks.h"
 
 namespace walshift::transaction {
 namespace {
@@ -41,6 +46,7 @@ void begin_wait(const LockRequest& request, std::atomic<bool>* is_waiting) {
   LockOwner& owner = *request.owner;
   owner.waiting_request = &request;
   owner.waiting_task = runtime::Task::get_current().shared_from_this();
+  owner.wait_start_time = get_monotonic_time();
   owner.is_waiting = is_waiting;
   if (is_waiting != nullptr) {
     is_waiting->store(true, std::memory_order_relaxed);
@@ -56,6 +62,7 @@ std::shared_ptr<runtime::Task> end_wait(LockOwner& owner) {
   return std::move(owner.waiting_task);
 }
 
+<<<<<<< HEAD
 void recheck_waiter(LockRequest& waiter, WakeupList& wakeups) {
   waiter.needs_obsolescence_check = true;
   wakeups.add_task(waiter.owner->waiting_task);
@@ -66,6 +73,37 @@ void check_lock_deadline(TimePoint deadline) {
     throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
   }
 }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+// The number of requests in each mode.
+class ModeCounts {
+ public:
+  unsigned get_mask() const { return mask_; }
+
+  uint32_t count_requests(unsigned mode_mask) const {
+    uint32_t count = 0;
+    for (mode_mask &= mask_; mode_mask != 0; mode_mask &= mode_mask - 1) {
+      count += counts_[std::countr_zero(mode_mask)];
+    }
+    return count;
+  }
+
+  void add_request(const LockRequest& request) {
+    ++counts_[get_mode_index(request)];
+    mask_ |= get_mode_bit(request);
+  }
+
+  void remove_request(const LockRequest& request) {
+    if (--counts_[get_mode_index(request)] == 0) {
+      mask_ &= ~get_mode_bit(request);
+    }
+  }
+
+ private:
+  unsigned mask_ = 0;
+  std::array<uint32_t, kModeCount> counts_{};
+};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 struct KeyHash {
   size_t operator()(std::string_view key) const { return compute_checksum(key); }
@@ -73,16 +111,34 @@ struct KeyHash {
 
 }  // namespace
 
+struct alignas(64) LockShard {
+  LockEntry& find_or_add_entry(std::string_view key) REQUIRES(mutex);
+  void remove_entry(const LockEntry& entry) REQUIRES(mutex);
+
+  AdaptiveMutex mutex;
+  absl::flat_hash_map<std::string_view, std::unique_ptr<LockEntry>, KeyHash> entries
+      GUARDED_BY(mutex);
+  absl::flat_hash_set<const LockEntry*> awaited_entries GUARDED_BY(mutex);
+  absl::flat_hash_map<Oid, LockWaitTotals> wait_totals GUARDED_BY(mutex);
+};
+
 // Exists while a request references it. Guarded by the mutex of its shard.
 struct LockEntry {
   LockEntry(LockShard& shard, std::string_view key) : shard(shard), key(key) {}
 
+  using Waiters = std::vector<LockRequest*>;
+
+  // Hundreds of sessions can share a row, so finding an owner's locks must not visit each request.
+  struct Holder {
+    const LockOwner* owner;
+    LockRequest* request;
+  };
+
   bool is_blocked_by_holder(const LockRequest& request) const {
-    return (granted_mask & get_conflict_mask(request)) != 0 &&
-           std::ranges::any_of(granted,
-                               [&](auto* holder) { return is_conflict(request, *holder); });
+    return granted_modes.count_requests(get_conflict_mask(request)) > request.own_conflict_count;
   }
 
+<<<<<<< HEAD
   bool is_blocked_only_internally(const LockRequest& request) const {
     return is_blocked_by_holder(request) && std::ranges::all_of(granted, [&](auto* holder) {
              return holder->is_internal || !is_conflict(request, *holder);
@@ -96,21 +152,62 @@ struct LockEntry {
     return is_row_lock && std::ranges::any_of(granted, [&](auto* holder) {
              return is_conflict(waiter, *holder) &&
                     holder->grant_number <= waiter.grant_number + kMaxPassCount;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  // Returns whether a request that conflicts with no holder may pass the waiters. That ends when
+  // only much later requests block the first waiter, which would otherwise starve.
+  bool can_pass_waiters() const {
+    const LockRequest& waiter = *waiting.front();
+    return is_row_lock && std::ranges::any_of(granted, [&](auto* holder) {
+             return is_conflict(waiter, *holder) &&
+                    holder->grant_number <= waiter.grant_number + kMaxPassCount;
+=======
+  // Returns whether a request that conflicts with no holder may pass `waiter`. That ends when only
+  // much later requests block the waiter, which would otherwise starve.
+  bool can_pass_waiter(const LockRequest& waiter) const {
+    return is_row_lock && std::ranges::any_of(granted, [&](const Holder& holder) {
+             return is_conflict(waiter, *holder.request) &&
+                    holder.request->grant_number <= waiter.grant_number + kMaxPassCount;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
            });
   }
 
-  void add_holder(LockRequest& request) {
+  Waiters::iterator find_first_waiter(unsigned mode_mask) {
+    return (waiting_modes.get_mask() & mode_mask) == 0
+               ? waiting.end()
+               : std::ranges::find_if(waiting, [&](auto* waiter) {
+                   return (get_mode_bit(*waiter) & mode_mask) != 0;
+                 });
+  }
+
+  bool is_reservation(const LockRequest& request) const {
+    return is_row_lock && request.mode == static_cast<LockMode>(RowLockMode::kReserve);
+  }
+
+  void add_holder(LockRequest& request) REQUIRES(shard.mutex) {
+    if (is_reservation(request) && escrow == nullptr) {
+      escrow = std::make_unique<Escrow>();
+    }
     request.grant_number = ++grant_count;
     request.granted_index = static_cast<uint32_t>(granted.size());
+<<<<<<< HEAD
     granted.push_back(&request);
     ++granted_counts[get_mode_index(request)];
     granted_mask |= get_mode_bit(request);
     if (!waiting.empty()) {
       request.owner->session_task->set_blocking_others(true);
     }
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    granted.push_back(&request);
+    ++granted_counts[get_mode_index(request)];
+    granted_mask |= get_mode_bit(request);
+=======
+    granted.push_back({request.owner, &request});
+    granted_modes.add_request(request);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     request.is_granted.store(true, std::memory_order_release);
   }
 
+<<<<<<< HEAD
   void mark_blocking_holders(const LockRequest& request) const {
     for (const LockRequest* holder : granted) {
       if (is_conflict(request, *holder)) {
@@ -121,19 +218,31 @@ struct LockEntry {
 
   void remove_holder(LockRequest& request) {
     granted.back()->granted_index = request.granted_index;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  void remove_holder(LockRequest& request) {
+    granted.back()->granted_index = request.granted_index;
+=======
+  void remove_holder(LockRequest& request) REQUIRES(shard.mutex) {
+    granted.back().request->granted_index = request.granted_index;
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     granted[request.granted_index] = granted.back();
     granted.pop_back();
-    if (--granted_counts[get_mode_index(request)] == 0) {
-      granted_mask &= ~get_mode_bit(request);
+    granted_modes.remove_request(request);
+    if (is_reservation(request) && (granted_modes.get_mask() & get_mode_bit(request)) == 0) {
+      escrow = nullptr;
     }
     request.is_granted.store(false, std::memory_order_relaxed);
   }
 
-  void remove_waiter(LockRequest& request) {
-    std::erase(waiting, &request);
+  void add_waiter(LockRequest& request, Waiters::iterator position) REQUIRES(shard.mutex);
+  Waiters::iterator dequeue_waiter(Waiters::iterator position) REQUIRES(shard.mutex);
+
+  void remove_waiter(LockRequest& request) REQUIRES(shard.mutex) {
+    dequeue_waiter(std::ranges::find(waiting, &request));
     end_wait(*request.owner);
   }
 
+<<<<<<< HEAD
   void add_waiter(LockRequest& request, bool is_first) {
     mark_blocking_holders(request);
     request.grant_number = grant_count;
@@ -157,21 +266,37 @@ struct LockEntry {
   // Grants each request that is blocked by no holder and no earlier waiter. It stops when all
   // remaining modes are blocked, because nearly every session can be waiting for one row.
   void grant_waiters(WakeupList& wakeups) {
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  void add_waiter(LockRequest& request, bool is_first) {
+    request.grant_number = grant_count;
+    waiting_mask = (waiting.empty() ? 0 : waiting_mask) | get_mode_bit(request);
+    waiting.insert(is_first ? waiting.begin() : waiting.end(), &request);
+  }
+
+  // Grants each request that is blocked by no holder and no earlier waiter. It stops when all
+  // remaining modes are blocked, because nearly every session can be waiting for one row.
+  void grant_waiters(WakeupList& wakeups) {
+=======
+  // Grants each request that is blocked by no holder, and may pass the first waiter with which it
+  // conflicts. It stops when all remaining modes are blocked, because nearly every session can be
+  // waiting for one row.
+  void grant_waiters(WakeupList& wakeups) REQUIRES(shard.mutex) {
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     unsigned blocked_mask = 0;
-    bool can_pass = false;
+    unsigned passing_mask = 0;
     for (auto next = waiting.begin();
-         next != waiting.end() && (waiting_mask & ~blocked_mask) != 0;) {
+         next != waiting.end() && (waiting_modes.get_mask() & ~blocked_mask) != 0;) {
       LockRequest& request = **next;
       if ((blocked_mask & get_mode_bit(request)) != 0 || is_blocked_by_holder(request)) {
-        if (next++ == waiting.begin()) {
-          can_pass = can_pass_waiters();
+        ++next;
+        blocked_mask |= get_mode_bit(request);
+        if (const unsigned undecided_mask = get_conflict_mask(request) & waiting_modes.get_mask() &
+                                            ~(blocked_mask | passing_mask)) {
+          (can_pass_waiter(request) ? passing_mask : blocked_mask) |= undecided_mask;
         }
-        // What blocks a row lock mode also blocks the stronger ones.
-        const unsigned passing_mask = can_pass ? get_mode_bit(request) - 1 : 0;
-        blocked_mask |= get_conflict_mask(request) & ~passing_mask;
       } else {
         blocked_mask |= get_conflict_mask(request);
-        next = waiting.erase(next);
+        next = dequeue_waiter(next);
         wakeups.add_task(end_wait(*request.owner));
         add_holder(request);
       }
@@ -194,50 +319,97 @@ struct LockEntry {
   bool is_row_lock = false;
   uint32_t reference_count = 0;
   uint64_t grant_count = 0;
+<<<<<<< HEAD
   unsigned granted_mask = 0;
   std::array<uint32_t, kModeCount> granted_counts{};
   absl::InlinedVector<LockRequest*, 2> granted;
   std::vector<LockRequest*> waiting;
   unsigned waiting_mask = 0;                // A superset of the modes in `waiting`.
   bool may_have_rechecked_waiters = false;  // Saves each commit a pass over a long queue.
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  unsigned granted_mask = 0;
+  std::array<uint32_t, kModeCount> granted_counts{};
+  absl::InlinedVector<LockRequest*, 2> granted;
+  std::vector<LockRequest*> waiting;
+  unsigned waiting_mask = 0;  // A superset of the modes in `waiting`.
+=======
+  Oid object_oid = kInvalidOid;
+  ModeCounts granted_modes;
+  ModeCounts waiting_modes;
+  absl::InlinedVector<Holder, 1> granted;
+  Waiters waiting;
+  std::unique_ptr<Escrow> escrow;  // Exists while a reservation is granted.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   PendingVersion pending_version;
   const LockRequest* pending_writer = nullptr;
 };
 
-struct alignas(64) LockShard {
-  LockEntry& find_or_add_entry(std::string_view key) {
-    if (const auto found = entries.find(key); found != entries.end()) {
-      return *found->second;
-    }
-    auto entry = std::make_unique<LockEntry>(*this, key);
-    const std::string_view stored_key = entry->key;
-    return *entries.emplace(stored_key, std::move(entry)).first->second;
+LockEntry& LockShard::find_or_add_entry(std::string_view key) {
+  if (const auto found = entries.find(key); found != entries.end()) {
+    return *found->second;
   }
+  auto entry = std::make_unique<LockEntry>(*this, key);
+  const std::string_view stored_key = entry->key;
+  return *entries.emplace(stored_key, std::move(entry)).first->second;
+}
 
-  void remove_entry(const LockEntry& entry) {
-    constexpr size_t kMaxIdleCapacity = 4096;
-    entries.erase(entries.find(entry.key));
-    if (entries.capacity() > kMaxIdleCapacity && entries.size() < entries.capacity() / 64) {
-      entries.rehash(0);
-    }
+void LockShard::remove_entry(const LockEntry& entry) {
+  constexpr size_t kMaxIdleCapacity = 4096;
+  entries.erase(entries.find(entry.key));
+  if (entries.capacity() > kMaxIdleCapacity && entries.size() < entries.capacity() / 64) {
+    entries.rehash(0);
   }
+}
 
-  AdaptiveMutex mutex;
-  absl::flat_hash_map<std::string_view, std::unique_ptr<LockEntry>, KeyHash> entries;
-};
+void LockEntry::add_waiter(LockRequest& request, Waiters::iterator position) {
+  if (waiting.empty()) {
+    shard.awaited_entries.insert(this);
+  }
+  request.grant_number = grant_count;
+  waiting_modes.add_request(request);
+  waiting.insert(position, &request);
+}
+
+LockEntry::Waiters::iterator LockEntry::dequeue_waiter(Waiters::iterator position) {
+  if (waiting.size() == 1) {
+    shard.awaited_entries.erase(this);
+  }
+  waiting_modes.remove_request(**position);
+  return waiting.erase(position);
+}
 
 namespace {
 
-// Returns true if holders block `request` and none of them waits. A holder that starts to wait
-// later looks for a cycle itself.
-bool is_blocked_by_running_holders(const LockRequest& request) {
+// Returns false if no holder for which `request` waits, directly or behind another request, is
+// itself waiting. A holder that starts to wait later looks for a cycle itself.
+bool may_be_in_cycle(const LockRequest& request) {
   const LockEntry& entry = *request.entry;
+<<<<<<< HEAD
   const std::lock_guard guard(entry.shard.mutex);
   entry.mark_blocking_holders(request);  // A session's advisory lock outlasts its transactions.
   return entry.is_blocked_by_holder(request) &&
          std::ranges::none_of(entry.granted, [](const LockRequest* holder) {
            return holder->owner->waiting_request != nullptr;
          });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  const std::lock_guard guard(entry.shard.mutex);
+  return entry.is_blocked_by_holder(request) &&
+         std::ranges::none_of(entry.granted, [](const LockRequest* holder) {
+           return holder->owner->waiting_request != nullptr;
+         });
+=======
+  const LockGuard guard(entry.shard.mutex);
+  const bool is_blocked_by_holder = entry.is_blocked_by_holder(request);
+  const size_t waiting_count =
+      std::ranges::count_if(entry.granted, [&](const LockEntry::Holder& holder) {
+        return holder.owner->waiting_request != nullptr &&
+               (!is_blocked_by_holder || is_conflict(request, *holder.request));
+      });
+  // These wait only for commits, which lock in key order.
+  const unsigned apply_mask =
+      entry.is_row_lock ? get_mode_bit({.mode = static_cast<LockMode>(RowLockMode::kApply)}) : 0;
+  return waiting_count > entry.waiting_modes.count_requests(apply_mask);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 // Returns true if `start` transitively waits for its own owner. Needs the mutexes of all shards.
@@ -253,7 +425,7 @@ bool has_cycle(const LockRequest& start, bool includes_queue_order) {
         stack.push_back(other->owner->waiting_request);
       }
     };
-    std::ranges::for_each(request.entry->granted, visit_request);
+    std::ranges::for_each(request.entry->granted, visit_request, &LockEntry::Holder::request);
     if (includes_queue_order) {
       const auto& waiting = request.entry->waiting;
       std::for_each(waiting.begin(), std::ranges::find(waiting, &request), visit_request);
@@ -265,7 +437,15 @@ bool has_cycle(const LockRequest& start, bool includes_queue_order) {
 }  // namespace
 
 LockTable::LockTable(Duration deadlock_timeout)
-    : deadlock_timeout_(deadlock_timeout), shards_(kShardCount) {}
+    : deadlock_timeout_(deadlock_timeout),
+      shards_(kShardCount),
+      fast_path_(std::make_unique<FastPathLocks>([this](Oid oid, LockRequest& request) {
+        // No conflicting request exists, or it would have transferred this lock.
+        const AcquireResult result =
+            acquire_lock(make_system_key(SystemKey::kObjectLock, oid), request,
+                         {.should_wait = false, .object_oid = oid});
+        WALSHIFT_CHECK(result.outcome != Outcome::kUnavailable);
+      })) {}
 
 LockTable::~LockTable() = default;
 
@@ -277,7 +457,15 @@ bool LockTable::are_modes_conflicting(LockMode left, LockMode right) {
   return (get_conflict_mask({.mode = left}) & get_mode_bit({.mode = right})) != 0;
 }
 
+bool LockTable::includes_mode(LockMode mode, LockMode weaker) {
+  return (get_conflict_mask({.mode = weaker}) & ~get_conflict_mask({.mode = mode})) == 0;
+}
+
+Escrow& LockTable::get_escrow(const LockRequest& request) { return *request.entry->escrow; }
+
 std::string_view LockTable::get_key(const LockRequest& request) { return request.entry->key; }
+
+void LockTable::prefetch_entry(const LockRequest& request) { prefetch_object(request.entry); }
 
 LockTable::AcquireResult LockTable::acquire_lock(std::string_view key, LockRequest& request,
                                                  const AcquireOptions& options) {
@@ -296,27 +484,54 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
                                                                     LockRequest& request,
                                                                     const AcquireOptions& options) {
   LockShard& shard = get_shard(key);
-  std::unique_lock guard(shard.mutex);
+  UniqueLock guard(shard.mutex);
   LockEntry& entry = shard.find_or_add_entry(key);
-  entry.is_row_lock = options.value_buffer != nullptr;
+  assume_held(entry.shard.mutex);  // It is shard.mutex.
+  if (entry.reference_count == 0) {
+    entry.is_row_lock = options.value_buffer != nullptr;
+    entry.object_oid = options.object_oid;
+  }
+  request.own_conflict_count = 0;
   bool is_blocked = false;
-  bool is_upgrade = options.is_upgrade;
+  auto position = entry.waiting.end();
   // Callers remember their table locks, but not the shared row locks that they hold.
+<<<<<<< HEAD
   if ((entry.granted_mask & get_conflict_mask(request)) != 0 || !entry.waiting.empty() ||
       entry.is_row_lock) {
     for (const LockRequest* holder : entry.granted) {
       if (holder->owner == request.owner && holder->mode == request.mode) {
         return AcquireResult{Outcome::kAlreadyHeld,
                              entry.copy_pending_version(options.value_buffer)};
-      }
-      is_upgrade |= holder->owner == request.owner;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  if ((entry.granted_mask & get_conflict_mask(request)) != 0 || !entry.waiting.empty() ||
+      entry.is_row_lock) {
+    for (const LockRequest* holder : entry.granted) {
+      if (holder->owner == request.owner && holder->mode == request.mode) {
+        return {Outcome::kAlreadyHeld, entry.copy_pending_version(options.value_buffer)};
+=======
+  if ((entry.granted_modes.get_mask() & get_conflict_mask(request)) != 0 ||
+      !entry.waiting.empty() || (entry.is_row_lock && !entry.granted.empty())) {
+    unsigned blocked_by_owner_mask = 0;
+    for (const LockMode mode : options.spilled_modes) {
+      blocked_by_owner_mask |= get_conflict_mask({.mode = mode});
     }
-    // An upgrade precedes the waiters, which may be waiting for its owner.
+    for (const auto& [owner, held] : entry.granted) {
+      if (owner != request.owner) {
+        continue;
+      }
+      if (held->mode == request.mode) {
+        return {Outcome::kAlreadyHeld, entry.copy_pending_version(options.value_buffer)};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+      }
+      blocked_by_owner_mask |= get_conflict_mask(*held);
+      request.own_conflict_count += are_modes_conflicting(held->mode, request.mode) ? 1 : 0;
+    }
+    // An upgrade precedes the first request that waits for its owner. It passes no other, or the
+    // key share of a foreign key check would let a stream of writers starve those.
+    position = entry.find_first_waiter(blocked_by_owner_mask);
+    const auto first_conflict = entry.find_first_waiter(get_conflict_mask(request));
     is_blocked = entry.is_blocked_by_holder(request) ||
-                 (!is_upgrade &&
-                  std::ranges::any_of(
-                      entry.waiting, [&](auto* waiter) { return is_conflict(request, *waiter); }) &&
-                  !entry.can_pass_waiters());
+                 (first_conflict < position && !entry.can_pass_waiter(**first_conflict));
   }
   if (is_blocked && !options.should_wait) {
     return entry.is_blocked_only_internally(request)
@@ -330,8 +545,17 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
     return AcquireResult{Outcome::kAcquired, entry.copy_pending_version(options.value_buffer)};
   }
   begin_wait(request, options.is_waiting);
-  entry.add_waiter(request, is_upgrade);
+  entry.add_waiter(request, position);
   guard.unlock();
+  // Counts the wait, and copies the pending version to `value_buffer` unless that is null.
+  const auto finish_wait = [&](std::string* value_buffer) {
+    const Duration duration = get_monotonic_time() - request.owner->wait_start_time;
+    const LockGuard lock(shard.mutex);
+    LockWaitTotals& totals = shard.wait_totals[options.object_oid];
+    ++totals.count;
+    totals.duration += duration;
+    return entry.copy_pending_version(value_buffer);
+  };
   // The lock is contended, so others will queue behind this task until its transaction ends.
   runtime::Task::get_current().set_urgent(true);
   try {
@@ -344,16 +568,25 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
     }
   } catch (...) {
     release_lock(request);
+    finish_wait(nullptr);
     throw;
   }
+<<<<<<< HEAD
   guard.lock();
   return AcquireResult{Outcome::kAcquiredAfterWait,
                        entry.copy_pending_version(options.value_buffer)};
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  guard.lock();
+  return {Outcome::kAcquiredAfterWait, entry.copy_pending_version(options.value_buffer)};
+=======
+  return {Outcome::kAcquiredAfterWait, finish_wait(options.value_buffer)};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 // Returns false if `request` is obsolete.
 bool LockTable::wait_for_grant(LockRequest& request, const AcquireOptions& options) {
   const auto is_granted = [&] { return request.is_granted.load(std::memory_order_acquire); };
+<<<<<<< HEAD
   const auto needs_check = [&] {
     return options.is_obsolete != nullptr && request.needs_obsolescence_check;
   };
@@ -370,6 +603,21 @@ bool LockTable::wait_for_grant(LockRequest& request, const AcquireOptions& optio
       check_lock_deadline(options.deadline);
       resolve_deadlock(request);
       search_time = make_deadline(deadlock_timeout_);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  while (!runtime::Task::get_current().wait_until(
+      is_granted, std::min(deadline, make_deadline(deadlock_timeout_)))) {
+    if (get_monotonic_time() >= deadline) {
+      throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+=======
+  // Reservations come in any order, so only the queue can make a cycle of them. They look early.
+  Duration interval =
+      request.entry->is_reservation(request) ? deadlock_timeout_ / 16 : deadlock_timeout_;
+  for (; !runtime::Task::get_current().wait_until(is_granted,
+                                                  std::min(deadline, make_deadline(interval)));
+       interval = std::min(2 * interval, deadlock_timeout_)) {
+    if (get_monotonic_time() >= deadline) {
+      throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
   }
   return true;
@@ -391,15 +639,15 @@ void LockTable::wait_intermittently(LockRequest& request, TimePoint deadline) {
     resolve_deadlock(request);
     const auto update_queue = [&](bool should_queue) {
       WakeupList wakeups;
-      const std::lock_guard guard(entry.shard.mutex);
+      const LockGuard guard(entry.shard.mutex);
       if (request.is_granted) {
         return;
       }
       request.owner->waiting_request = should_queue ? &request : nullptr;
       if (should_queue) {
-        entry.add_waiter(request, false);
+        entry.add_waiter(request, entry.waiting.end());
       } else {
-        std::erase(entry.waiting, &request);
+        entry.dequeue_waiter(std::ranges::find(entry.waiting, &request));
       }
       entry.grant_waiters(wakeups);
     };
@@ -411,7 +659,7 @@ void LockTable::wait_intermittently(LockRequest& request, TimePoint deadline) {
 
 void LockTable::resolve_deadlock(LockRequest& request) {
   // Thousands of sessions can queue for one row, and each search for a cycle stops all shards.
-  if (is_blocked_by_running_holders(request)) {
+  if (!may_be_in_cycle(request)) {
     return;
   }
   std::vector<std::unique_lock<AdaptiveMutex>> guards;
@@ -423,6 +671,7 @@ void LockTable::resolve_deadlock(LockRequest& request) {
   }
   // A request that waits only for earlier waiters breaks its cycle by passing them.
   LockEntry& entry = *request.entry;
+  assume_held(entry.shard.mutex);  // By `guards`, which the analysis cannot follow.
   const bool is_grantable = !entry.is_blocked_by_holder(request);
   if (!has_cycle(request, is_grantable)) {
     return;
@@ -438,7 +687,7 @@ void LockTable::resolve_deadlock(LockRequest& request) {
 void LockTable::release_lock_early(LockRequest& request, const PendingVersion& version) {
   LockEntry& entry = *request.entry;
   WakeupList wakeups;
-  const std::lock_guard guard(entry.shard.mutex);
+  const LockGuard guard(entry.shard.mutex);
   entry.pending_version = {version.lsn, version.value,
                            std::max(version.existence_lsn, entry.pending_version.existence_lsn)};
   entry.pending_writer = &request;
@@ -453,7 +702,7 @@ void LockTable::release_lock(LockRequest& request) {
   }
   LockEntry& entry = *request.entry;
   WakeupList wakeups;
-  const std::lock_guard guard(entry.shard.mutex);
+  const LockGuard guard(entry.shard.mutex);
   if (request.is_granted.load(std::memory_order_relaxed)) {
     entry.remove_holder(request);
   } else if (request.owner->waiting_request == &request) {
@@ -483,15 +732,77 @@ void LockTable::recheck_waiters(std::string_view key) {
 
 Lsn LockTable::get_pending_lsn(std::string_view key) {
   LockShard& shard = get_shard(key);
-  const std::lock_guard guard(shard.mutex);
+  const LockGuard guard(shard.mutex);
   const auto found = shard.entries.find(key);
   return found != shard.entries.end() ? found->second->pending_version.lsn : kInvalidLsn;
 }
 
 bool LockTable::call_if_unused(std::string_view key, const std::function<bool()>& function) {
   LockShard& shard = get_shard(key);
-  const std::lock_guard guard(shard.mutex);
+  const LockGuard guard(shard.mutex);
   return !shard.entries.contains(key) && function();
+}
+
+std::vector<LockStatus> LockTable::list_locks() {
+  fast_path_->transfer_locks();
+  std::vector<LockStatus> locks;
+  for (LockShard& shard : shards_) {
+    runtime::yield_if_due();
+    const LockGuard guard(shard.mutex);
+    for (const auto& [key, entry] : shard.entries) {
+      if (entry->is_row_lock && entry->waiting.empty() && entry->escrow == nullptr) {
+        continue;
+      }
+      for (const auto& [owner, request] : entry->granted) {
+        locks.push_back(
+            {entry->key, entry->object_oid, request->mode, entry->is_row_lock, owner->process_id});
+      }
+      for (const LockRequest* request : entry->waiting) {
+        locks.push_back({entry->key, entry->object_oid, request->mode, entry->is_row_lock,
+                         request->owner->process_id, request->owner->wait_start_time});
+      }
+    }
+  }
+  return locks;
+}
+
+std::vector<int32_t> LockTable::list_blocking_processes(int32_t process_id) {
+  std::vector<int32_t> blockers;
+  for (LockShard& shard : shards_) {
+    const LockGuard guard(shard.mutex);
+    for (const LockEntry* entry : shard.awaited_entries) {
+      const auto waiter = std::ranges::find_if(entry->waiting, [&](const LockRequest* request) {
+        return request->owner->process_id == process_id;
+      });
+      if (waiter == entry->waiting.end()) {
+        continue;
+      }
+      const auto add_if_conflict = [&](const LockRequest* other) {
+        if (is_conflict(**waiter, *other)) {
+          blockers.push_back(other->owner->process_id);
+        }
+      };
+      std::ranges::for_each(entry->granted, add_if_conflict, &LockEntry::Holder::request);
+      std::for_each(entry->waiting.begin(), waiter, add_if_conflict);
+    }
+  }
+  std::ranges::sort(blockers);
+  blockers.erase(std::unique(blockers.begin(), blockers.end()), blockers.end());
+  return blockers;
+}
+
+std::map<Oid, LockWaitTotals> LockTable::collect_wait_totals(
+    const std::function<bool(Oid)>& should_keep) {
+  std::map<Oid, LockWaitTotals> sums;
+  for (LockShard& shard : shards_) {
+    const LockGuard guard(shard.mutex);
+    absl::erase_if(shard.wait_totals, [&](const auto& item) { return !should_keep(item.first); });
+    for (const auto& [oid, totals] : shard.wait_totals) {
+      sums[oid].count += totals.count;
+      sums[oid].duration += totals.duration;
+    }
+  }
+  return sums;
 }
 
 }  // namespace walshift::transaction

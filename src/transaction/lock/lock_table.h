@@ -1,19 +1,20 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <vector>
 
 #include "common/identifiers.h"
-#include "runtime/task.h"
-#include "transaction/lock_mode.h"
+#include "transaction/lock/lock_request.h"
 
 namespace walshift::transaction {
 
-struct LockEntry;
-struct LockRequest;
+class Escrow;
+class FastPathLocks;
 struct LockShard;
 
 // The value of a key after a commit that is in the WAL but may not be applied yet.
@@ -23,6 +24,7 @@ struct PendingVersion {
   Lsn existence_lsn = kInvalidLsn;  // The last pending commit that created or deleted the key.
 };
 
+<<<<<<< HEAD
 // One session, as a node of the wait-for graph. Its fields belong to LockTable.
 struct LockOwner {
   std::atomic<const LockRequest*> waiting_request = nullptr;
@@ -30,8 +32,25 @@ struct LockOwner {
   const std::shared_ptr<runtime::Task> session_task =
       runtime::Task::get_current().shared_from_this();
   std::atomic<bool>* is_waiting = nullptr;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+// One session, as a node of the wait-for graph. Its fields belong to LockTable.
+struct LockOwner {
+  std::atomic<const LockRequest*> waiting_request = nullptr;
+  std::shared_ptr<runtime::Task> waiting_task;
+  std::atomic<bool>* is_waiting = nullptr;
+=======
+// A held or awaited lock, for monitoring.
+struct LockStatus {
+  std::string key;
+  Oid object_oid = kInvalidOid;
+  LockMode mode = LockMode::kExclusive;
+  bool is_row_lock = false;
+  int32_t process_id = 0;
+  std::optional<TimePoint> wait_start_time;  // nullopt if the lock is granted.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
+<<<<<<< HEAD
 // The caller sets `owner` and `mode`, and keeps the address stable until it releases the lock.
 struct LockRequest {
   LockOwner* owner = nullptr;
@@ -46,6 +65,20 @@ struct LockRequest {
   uint32_t granted_index = 0;
   uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
   LockEntry* entry = nullptr;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+// The caller sets `owner` and `mode`, and keeps the address stable until it releases the lock.
+struct LockRequest {
+  LockOwner* owner = nullptr;
+  LockMode mode = LockMode::kExclusive;
+  std::atomic<bool> is_granted = false;
+  uint32_t granted_index = 0;
+  uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
+  LockEntry* entry = nullptr;
+=======
+struct LockWaitTotals {
+  uint64_t count = 0;
+  Duration duration{};
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 // Locks on keys, with deadlock detection, and the pending version of each key whose lock was
@@ -66,11 +99,18 @@ class LockTable {
     std::string* value_buffer = nullptr;
     // If set, is true while the request is queued.
     std::atomic<bool>* is_waiting = nullptr;
+    Oid object_oid = kInvalidOid;  // For monitoring: the locked object, or the table of the row.
     bool is_intermittent = false;  // See WaitPolicy::kWaitIntermittently.
+<<<<<<< HEAD
     bool is_upgrade = false;       // The owner has a spilled lock on the key.
     // If set, is called once the request is queued, and after each recheck_waiters. If it returns
     // true, the wait ends with kUnavailable. It may throw.
     const std::function<bool()>* is_obsolete = nullptr;
+||||||| f3cb858 (Restore the tree of 0.2.0)
+    bool is_upgrade = false;       // The owner has a spilled lock on the key.
+=======
+    std::span<const LockMode> spilled_modes;  // The owner's spilled locks on the key.
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   };
 
   struct AcquireResult {
@@ -92,15 +132,38 @@ class LockTable {
   // After release_lock_early, the version must be visible in the store by now.
   void release_lock(LockRequest& request);
 
+<<<<<<< HEAD
   // Returns kInvalidLsn if `key` has no pending version.
   Lsn get_pending_lsn(std::string_view key);
+||||||| f3cb858 (Restore the tree of 0.2.0)
+  bool has_pending_version(std::string_view key);
+=======
+  FastPathLocks& get_fast_path() { return *fast_path_; }
+
+  bool has_pending_version(std::string_view key);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // Returns false if `key` has a holder, a waiter or a pending version. Otherwise returns the
   // result of `function`, during which nobody acquires `key`. `function` must not wait.
   bool call_if_unused(std::string_view key, const std::function<bool()>& function);
 
+  // Omits the rows that nobody awaits or reserves. Each shard is consistent by itself.
+  std::vector<LockStatus> list_locks();
+  // Returns the sessions that hold, or are earlier in the queue for, a lock that conflicts with the
+  // one for which `process_id` waits.
+  std::vector<int32_t> list_blocking_processes(int32_t process_id);
+  // Returns the finished waits by AcquireOptions::object_oid, and forgets those of the objects that
+  // `should_keep` rejects.
+  std::map<Oid, LockWaitTotals> collect_wait_totals(const std::function<bool(Oid)>& should_keep);
+
   static bool are_modes_conflicting(LockMode left, LockMode right);
+  // Returns true if whatever conflicts with `weaker` also conflicts with `mode`.
+  static bool includes_mode(LockMode mode, LockMode weaker);
+  // `request` is a granted row lock in the mode kReserve.
+  static Escrow& get_escrow(const LockRequest& request);
   static std::string_view get_key(const LockRequest& request);
+  // For a request that is about to be released.
+  static void prefetch_entry(const LockRequest& request);
 
  private:
   LockShard& get_shard(std::string_view key);
@@ -112,6 +175,7 @@ class LockTable {
 
   const Duration deadlock_timeout_;
   std::vector<LockShard> shards_;
+  const std::unique_ptr<FastPathLocks> fast_path_;
 };
 
 }  // namespace walshift::transaction

@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "transaction/record/commit_time.h"
+
 namespace walshift::transaction {
 namespace {
 
@@ -54,8 +56,15 @@ class ChunkWriter {
     // The drain writes the staged mutations once more, when it is too late to abort.
     appended_size_ += payload.size();
     if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {
+<<<<<<< HEAD
       runtime::run_blocking(
           [&] { state_.get_spill_directory().check_commit_disk_space(appended_size_); });
+||||||| f3cb858 (Restore the tree of 0.2.0)
+      runtime::run_blocking([&] { state_.get_spill_directory().check_disk_space(appended_size_); });
+=======
+      runtime::run_blocking([&] { state_.get_spill_directory().check_disk_space(appended_size_); });
+      state_.get_spill_directory().check_standby_space(appended_size_);
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       checked_size_ = appended_size_;
     }
     const Lsn end_lsn = *state_.append_record(wal::RecordType::kChunk, payload);
@@ -99,8 +108,7 @@ Lsn append_chunked_transaction(PrimaryState& state, const Spill& spill,
     ChunkWriter(state, begin_lsn, is_rich).append_chunks(spill);
     runtime::pause_at_injection_point("chunked_commit_before_commit");
     const std::string prefix = wal::start_chunked_payload(begin_lsn);
-    return is_rich ? append_rich_commit(prefix)
-                   : *state.append_record(wal::RecordType::kCommit, prefix);
+    return is_rich ? append_rich_commit(prefix) : append_lean_commit(state, prefix);
   } catch (...) {
     // If the term has ended, the next term-start record aborts the transaction.
     std::ignore = wal.append(wal::RecordType::kAbort, wal::start_chunked_payload(begin_lsn),

@@ -15,6 +15,8 @@ unsigned get_field_mask(EntryType type) {
   switch (type) {
     case EntryType::kPut:
     case EntryType::kPatch:
+    case EntryType::kPutValue:
+    case EntryType::kRetireValue:
       return kKey | kValue;
     case EntryType::kErase:
       return kKey;
@@ -59,10 +61,25 @@ std::optional<storage::MutationType> get_mutation_type(EntryType type) {
     case EntryType::kFirstPublications:
     case EntryType::kLaterPublications:
     case EntryType::kSessionTag:
+<<<<<<< HEAD
     case EntryType::kWritePublications:
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+    case EntryType::kPutValue:
+    case EntryType::kRetireValue:
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       break;
   }
   return std::nullopt;
+}
+
+CommitHeader read_commit_header(const wal::Record& record) {
+  using enum wal::RecordType;
+  const std::string_view bytes = record.type == kRichTransaction ? record.payload
+                                 : record.type == kCommit
+                                     ? wal::split_chunked_payload(record.payload).body
+                                     : "";
+  return CommitRecordReader(bytes, /*is_rich=*/!bytes.empty()).get_header();
 }
 
 void encode_header(const CommitHeader& header, std::string& output) {
@@ -136,6 +153,8 @@ WritePublications decode_write_publications(std::string_view value) {
 CommitRecordReader::CommitRecordReader(std::string_view payload, bool is_rich) : reader_(payload) {
   if (is_rich) {
     header_ = {reader_.read_varint(), reader_.read_fixed<WallTime>()};
+  } else if (has_time_offset(payload)) {
+    reader_.read_bytes(kTimeOffsetSize);
   }
   if (reader_.get_remaining().starts_with(static_cast<char>(EntryType::kSessionTag))) {
     session_tag_ = read_entry()->value;

@@ -1,4 +1,4 @@
-"""The extended workload: DDL, large transactions and foreign keys, checked against a model.
+"""The extended workload: DDL, large transactions, foreign keys and wide rows, with a model.
 
 A dataset is a group of tables whose transactions a version row serializes. A transaction's
 statements depend only on its version and its id, so the list of committed ids determines the
@@ -9,7 +9,7 @@ rows and the decoded changes of every version. Each dataset's module has:
 - PAUSE_SECONDS, the mean time between two of its transactions.
 """
 
-from tests.fault.datasets import foreign_keys, large_transactions, schema_changes
+from tests.fault.datasets import foreign_keys, large_transactions, schema_changes, wide_values
 
 DATASETS = {"foreign_keys": foreign_keys, "large_transactions": large_transactions,
-            "schema_changes": schema_changes}
+            "schema_changes": schema_changes, "wide_values": wide_values}

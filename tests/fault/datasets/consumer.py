@@ -3,7 +3,7 @@
 import io
 import struct
 
-from bench.checker import Violation
+from harness.checker import Violation
 from tests.fault.datasets import DATASETS
 from tests.fault.datasets.clients import read_tables
 from tests.fault.datasets.model import ChangeDigest, compute_row_checksum, format_columns
@@ -68,18 +68,21 @@ class DatasetConsumer(Consumer):
         return True
 
     def _consume_change(self, reader, kind, table, columns):
-        tuples = []  # The old key, the new row, or both.
-        while reader.read(1):
+        tuples = []  # The old key or row, the new row, or both.
+        old_checksum = None
+        while tuple_kind := reader.read(1):
             tuples.append(reader.read_tuple())
+            if tuple_kind == b"O":
+                old_checksum = compute_row_checksum(tuples[-1])
         if self._commit_row:
             raise Violation(f"a change of {table} follows the last statement of {self._commit_row}")
         if table == "commits":
             [self._commit_row] = tuples
         elif kind == "D":
-            self._changes.add_change(table, kind, tuples[0][0])
+            self._changes.add_change(table, kind, tuples[0][0], old_checksum=old_checksum)
         else:
             self._changes.add_change(table, kind, tuples[0][0], columns,
-                                     compute_row_checksum(tuples[-1]))
+                                     compute_row_checksum(tuples[-1]), old_checksum)
 
     def _process_delivery(self, cursor, stream, delivery):
         if self._commit_row:

@@ -44,12 +44,13 @@ class ChangeDigest:
         self._counts = collections.Counter()
         self._checksums = collections.defaultdict(int)
 
-    def add_change(self, table, operation, key=None, columns="", row_checksum=0):
+    def add_change(self, table, operation, key=None, columns="", row_checksum=0, old_checksum=None):
         """`operation` is pgoutput's message type, and `key` the row's id before the change."""
         self._counts[table, operation] += 1
         row = table, self._counts[table, "T"], str(key)
         self._checksums[row] = zlib.crc32(
-            f"{row} {operation} {columns} {row_checksum}".encode(), self._checksums[row])
+            f"{row} {operation} {columns} {row_checksum} {old_checksum}".encode(),
+            self._checksums[row])
 
     def __str__(self):
         return f"{sorted(self._counts.items())}, sum {sum(self._checksums.values())}"
@@ -61,6 +62,7 @@ class Table:
     def __init__(self, model, name, column_types):
         self._model, self._name = model, name
         self.rows = {}
+        self.has_full_identity = False  # If true, consumers get whole old rows.
         self.alter_columns(column_types)
 
     def alter_columns(self, column_types, compute_values=lambda row: {}):
@@ -75,14 +77,15 @@ class Table:
     def upsert_row(self, key, **values):
         """An `id` in `values` changes the primary key."""
         old_row = self.rows.pop(key, None)
-        self._checksums.pop(key, None)
+        old_checksum = self._remove_checksum(key)
         checksum = self._store_row((old_row or {"id": key}) | values)
         self._model.changes.add_change(self._name, "U" if old_row else "I", key,
-                                       self._formatted_columns, checksum)
+                                       self._formatted_columns, checksum, old_checksum)
 
     def delete_row(self, key):
-        del self.rows[key], self._checksums[key]
-        self._model.changes.add_change(self._name, "D", key)
+        del self.rows[key]
+        self._model.changes.add_change(self._name, "D", key,
+                                       old_checksum=self._remove_checksum(key))
 
     def truncate_rows(self):
         self.rows, self._checksums = {}, {}
@@ -93,6 +96,11 @@ class Table:
 
     def format_digest(self):
         return format_table_digest(self._columns, self._checksums.values())
+
+    def _remove_checksum(self, key):
+        """Returns the checksum of the old row that a consumer gets, if it gets one."""
+        checksum = self._checksums.pop(key, None)
+        return checksum if self.has_full_identity else None
 
     def _store_row(self, values):
         row = self.rows[values["id"]] = {name: values.get(name) for name in self.column_types}

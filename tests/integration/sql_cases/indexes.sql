@@ -52,7 +52,7 @@ ALTER TABLE it DROP deleted_at, DROP email
 SELECT indexname FROM pg_indexes WHERE tablename = 'it'
 CREATE TABLE iu (a int, b int, UNIQUE NULLS NOT DISTINCT (a) INCLUDE (b))
 INSERT INTO iu VALUES (NULL, 1), (NULL, 2) ON CONFLICT (a) DO NOTHING
-SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'iu'::regclass
+SELECT conname, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'iu'::regclass AND contype <> 'n'
 DROP TABLE it, iu
 CREATE TABLE collated (a int COLLATE "C")
 -- Each key has the default operator class of its type.

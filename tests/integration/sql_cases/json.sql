@@ -80,3 +80,4 @@ SELECT b[$1] FROM documents
 SELECT b[1:2] FROM documents
 SELECT b[1::int8] FROM documents
 SELECT '[1, 2]'::jsonb #> '{" 1"}', '[1, 2]'::jsonb #> '{"1 "}'
+SELECT '{"a":"x\"y"}'::jsonb @> '{"a":"x\u0022y"}', '["é/"]'::jsonb @> '"\u00e9\/"', '[""]'::jsonb @> '""', '["a\\"]'::jsonb @> '["a\\"]', to_jsonb(ARRAY[E'\x01\x7f\n']) @> '["\u0001\u007f\u000a"]', jsonb_build_object('a', '"\u0041"'::json) @> '{"a":"A"}', '{"b":"a"}'::jsonb @> '{"a":"b"}'

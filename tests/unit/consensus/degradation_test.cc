@@ -69,6 +69,47 @@ TEST_P(DegradationTest, EquallyLossyLinksCauseNoTransfer) {
   EXPECT_TRUE(keeps_primary(1, 5s));
 }
 
+<<<<<<< HEAD
+||||||| f3cb858 (Restore the tree of 0.2.0)
+=======
+TEST_P(DegradationTest, FailoverEndsOnAWarmNode) {
+  cluster.get_node(2).is_cold = cluster.get_node(4).is_cold = true;
+  cluster.run_for(200ms);
+  if (GetParam() % 2 == 0) {  // Only a cold node's log can win.
+    cluster.blocked_links.emplace(1, 3);
+    ASSERT_TRUE(cluster.run_until_commit(100ms));
+  }
+  cluster.crash_node(1);
+  EXPECT_TRUE(run_until_primary(3, 800ms));
+  EXPECT_TRUE(keeps_primary(3, 6s));
+}
+
+TEST_P(DegradationTest, ColdWinnerWaitsForNeitherAHeartbeatNorTransactions) {
+  cluster.get_node(2).is_cold = cluster.get_node(4).is_cold = true;
+  cluster.get_node(2).has_open_transactions = true;
+  cluster.run_for(200ms);
+  cluster.blocked_links = {{1, 3}, {1, 4}};
+  ASSERT_TRUE(cluster.run_until_commit(100ms));
+  cluster.crash_node(1);
+  ASSERT_TRUE(run_until_primary(2, 800ms));
+  EXPECT_TRUE(run_until_primary(3, 80ms));
+}
+
+TEST_P(DegradationTest, RequestedTransferToAColdNodeStands) {
+  cluster.get_node(2).is_cold = true;
+  cluster.run_for(200ms);
+  cluster.get_node(2).consensus->request_leadership();
+  EXPECT_TRUE(run_until_primary(2, 300ms));
+  EXPECT_TRUE(keeps_primary(2, 6s));
+}
+
+TEST_P(DegradationTest, DegradedPrimaryPrefersAWarmSuccessor) {
+  cluster.get_node(2).is_cold = true;
+  first_node.read_started_at = cluster.get_time();
+  EXPECT_TRUE(run_until_primary(3, 2s));
+}
+
+>>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 TEST_P(DegradationTest, ShortStallsCauseNoTransfer) {
   for (int index = 0; index < 10; ++index) {
     first_node.is_disk_stalled = true;

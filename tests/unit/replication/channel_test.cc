@@ -126,11 +126,11 @@ class TlsChannelTest : public ChannelTest {
     server_options.tls = runtime::load_certificate_directory(root / "own");
   }
 
-  // Returns a context with the certificate `name` that trusts the certificate `authority_name`.
+  // Returns a context with the certificate `name` that trusts the authority `authority_name`.
   std::shared_ptr<const runtime::TlsContext> load_context(const char* name,
                                                           const char* authority_name) {
     write_file_atomically(runtime::get_authority_path(root / name),
-                          read_file(runtime::get_certificate_path(root / authority_name)));
+                          read_file(runtime::get_authority_path(root / authority_name)));
     return runtime::load_certificate_directory(root / name);
   }
 
@@ -144,8 +144,8 @@ TEST_F(TlsChannelTest, AcceptsAMember) {
 }
 
 TEST_F(TlsChannelTest, AcceptsBothCertificatesDuringAKeyReplacement) {
-  const std::string authorities = read_file(runtime::get_certificate_path(root / "own")) +
-                                  read_file(runtime::get_certificate_path(root / "other"));
+  const std::string authorities = read_file(runtime::get_authority_path(root / "own")) +
+                                  read_file(runtime::get_authority_path(root / "other"));
   for (const char* name : {"own", "other"}) {
     write_file_atomically(runtime::get_authority_path(root / name), authorities);
   }

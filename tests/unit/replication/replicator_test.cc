@@ -133,7 +133,7 @@ TEST_F(ClusterTest, RetainsWalForAStoppedMember) {
 TEST_F(ClusterTest, DeliversApplicationMessagesInOrder) {
   start_cluster();
   get_node(4).replicator->send_to_primary("a");
-  get_node(4).replicator->send_message(1, "");
+  get_node(4).replicator->send_to_primary("");
   ASSERT_TRUE(wait_until([&] { return get_node(1).get_messages().size() == 2; }));
   get_node(1).replicator->send_to_primary("b");
   ASSERT_TRUE(wait_until([&] { return get_node(1).get_messages().size() == 3; }));

@@ -56,6 +56,34 @@ TEST(Scheduler, ReplacesStalledThreadsUpToTheLimit) {
   EXPECT_EQ(thread_ids.size(), kThreadCount);
 }
 
+TEST(Scheduler, RunsTheRestOfAStalledBatchOnOtherThreads) {
+  constexpr int kCoroutineCount = 100;
+  for (const size_t thread_count : {2, 3, 8}) {
+    EventLoop loop("test");
+    loop.set_max_thread_count(thread_count);
+    for (int stalled_index = 0; stalled_index < kCoroutineCount; stalled_index += 7) {
+      const auto start = std::make_shared<Watermark>();
+      const auto waiting = std::make_shared<std::latch>(kCoroutineCount);
+      const auto finished = std::make_shared<std::latch>(kCoroutineCount);
+      for (int index = 0; index < kCoroutineCount; ++index) {
+        loop.spawn([=] {
+          waiting->count_down();
+          start->wait_for(1, kNoDeadline, Interrupts::kNone);
+          Task::get_current().yield_to_batch();
+          if (index == stalled_index) {
+            return finished->arrive_and_wait();
+          }
+          Task::get_current().yield_to_batch();
+          finished->count_down();
+        });
+      }
+      waiting->wait();
+      start->advance_to(1);
+      finished->wait();
+    }
+  }
+}
+
 TEST(Scheduler, ServesSocketsAndTimersWhileAThreadIsStalled) {
   std::promise<size_t> received_size;
   EventLoop loop("test");

@@ -95,11 +95,11 @@ TEST(Watermark, LosesNoWakeupBetweenThreadsAndCoroutines) {
 }
 
 TEST(WaitQueue, WakesWaitersWhoseConditionHolds) {
-  std::mutex mutex;
+  Mutex mutex;
   WaitQueue queue;
   size_t remaining_count = 10;
   run_concurrently(remaining_count, [&](EventLoop&, size_t index) {
-    std::unique_lock lock(mutex);
+    UniqueLock lock(mutex);
     EXPECT_FALSE(queue.wait_until(lock, [] { return false; }, make_deadline(1ms)));
     queue.wait_until(lock, [&] { return remaining_count == index + 1; });
     --remaining_count;

@@ -104,7 +104,7 @@ TEST_F(BinderTest, RefusesUnsupportedClauses) {
         "SELECT (SELECT max(amount)) FROM t", "SELECT unnest(ARRAY[generate_series(1, 2)])",
         "SELECT sum(id) OVER (ORDER BY id RANGE 1 PRECEDING) FROM t",
         "SELECT sum(id) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM t",
-        "SELECT FROM (SELECT FROM t) s FOR UPDATE", "WITH d AS (DELETE FROM t) SELECT 1",
+        "SELECT FROM (SELECT FROM t) s FOR UPDATE", "WITH d AS (DELETE FROM t) TABLE d",
         "DELETE FROM t WHERE CURRENT OF c"}) {
     EXPECT_EQ(bind_on_session_stack(std::string(text)), "0A000") << text;
   }

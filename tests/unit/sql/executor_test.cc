@@ -233,7 +233,9 @@ TEST_F(ExecutorTest, SharesPlanBetweenStatementsThatDifferInLiterals) {
   auto second = engine.prepare_template("SELECT id + 20 FROM t WHERE name = 'c'", session).value();
   EXPECT_EQ(first.plan, second.plan);
   EXPECT_EQ(session.execute_plan(second.plan, second.parameters), "23");
-  EXPECT_FALSE(engine.prepare_template("SELECT 1::numeric(10, 2)", session));
+  auto rounded = engine.prepare_template("SELECT 1::numeric(10, 2)", session).value();
+  EXPECT_EQ(session.execute_plan(rounded.plan, rounded.parameters), "1.00");
+  EXPECT_FALSE(engine.prepare_template("SELECT 1::float(24)", session));
   EXPECT_FALSE(engine.prepare_template("SELECT * FROM t WHERE id = 'x'", session));
 }
 

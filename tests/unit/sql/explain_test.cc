@@ -37,19 +37,20 @@ Limit (actual rows=3.00 loops=1)
               Group Key: name
               ->  Index Scan using t_tens_idx on t (actual rows=9.00 loops=1)
                     Index Cond: (tens > 7)
-                    Filter: (name <> 'n80'))");
+                    Filter: (name <> 'n80')
+                    Rows Removed by Filter: 1)");
 }
 
 TEST_F(ExplainTest, DescribesHashJoinsAndSubqueries) {
-  EXPECT_EQ(explain_query(
-                "WITH w AS MATERIALIZED (SELECT 1 AS one) SELECT FROM t LEFT JOIN t u USING (name) "
-                "WHERE t.id = (SELECT one FROM w)"),
+  EXPECT_EQ(explain_query("(COSTS OFF) WITH w AS MATERIALIZED (SELECT 1 AS one) SELECT FROM t LEFT "
+                          "JOIN t u USING (name) "
+                          "WHERE t.id > (SELECT one FROM w)"),
             R"(
-Hash Left Join
+Hash Right Join
   Hash Cond: (t.name = t_1.name)
-  ->  Index Scan using t_pkey on t
-        Index Cond: (t.id = (InitPlan 1))
   ->  Seq Scan on t
+  ->  Index Scan using t_pkey on t
+        Index Cond: (t_1.id > (InitPlan 1))
   InitPlan 1
     ->  CTE Scan on w
   CTE w
@@ -57,9 +58,10 @@ Hash Left Join
 }
 
 TEST_F(ExplainTest, IndexJoinChangesToAHashTableAfterManyLookups) {
+  // The subquery hides the row count from the planner.
   const auto make_query = [](int row_count) {
     return fmt::format(
-        "SELECT count(*), count(id), sum(id) FROM generate_series(1, {}) i "
+        "SELECT count(*), count(id), sum(id) FROM generate_series(1, (SELECT {})) i "
         "LEFT JOIN t ON tens = nullif(i % 10, 0) AND id % 2 = 0",
         row_count);
   };
@@ -85,8 +87,8 @@ Delete on t (actual rows=0.00 loops=1)
 
 TEST_F(ExplainTest, FormatsJsonAndAcceptsParameters) {
   session.begin_transaction();
-  PlanPtr plan =
-      session.prepare_sql(R"(EXPLAIN (FORMAT JSON) SELECT FROM t WHERE name = $1 || '"' LIMIT 1)");
+  PlanPtr plan = session.prepare_sql(
+      R"(EXPLAIN (FORMAT JSON, COSTS OFF) SELECT FROM t WHERE name = $1 || '"' LIMIT 1)");
   EXPECT_EQ(session.execute_plan(plan, {types::Value::from_text("a")}),
             R"([{"Plan": {"Node Type": "Limit", "Plans": [{"Node Type": "Seq Scan", )"
             R"json("Relation Name": "t", "Filter": "(name = ($1 || '\"'))"}]}}])json");

@@ -24,6 +24,26 @@ TEST(LiteralExtractionTest, KeepsCommentsAndIdentifiers) {
   EXPECT_EQ(result->text, R"(SELECT "1" /* 'a' */ FROM t ORDER BY b LIMIT  $1 )");
 }
 
+TEST(LiteralExtractionTest, KeepsTheLiteralsThatAParameterCannotReplace) {
+  for (const auto& [text, expected] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"SELECT a+1 FROM t WHERE b=2 GROUP BY 1 LIMIT 3",
+            "SELECT a+1 FROM t WHERE b= $1  GROUP BY 1 LIMIT  $2 "},
+           {"WITH w AS (SELECT 1::numeric(4,2)) TABLE w",
+            "WITH w AS (SELECT  $1 ::numeric(4,2)) TABLE w"},
+           {"SELECT 1e-5,.5,E'a',j->>'k',6", "SELECT 1e-5,.5,E'a',j->>'k', $1 "}}) {
+    EXPECT_EQ(extract_literals(text).value().text, expected);
+  }
+}
+
+TEST(LiteralExtractionTest, SplitsOnlyQueriesOfPlannableAndTransactionStatements) {
+  EXPECT_THAT(split_statements("BEGIN; SELECT ';' /* ; */;\nCOMMIT;\n"),
+              ElementsAre("BEGIN", "SELECT ';' /* ; */", "COMMIT"));
+  for (const char* text :
+       {"", ";", "SELECT 1; ", "SELECT ';' a", "SELECT 1; DROP TABLE t", "SELECT 1; /*"}) {
+    EXPECT_THAT(split_statements(text), ElementsAre()) << text;
+  }
+}
+
 TEST(LiteralExtractionTest, RejectsTextWhoseMeaningCouldChange) {
   for (const char* text : {"",
                            "BEGIN",

@@ -44,14 +44,11 @@ TEST_F(MemoryTest, EveryUserOfTheSorterSpills) {
             "t");
 }
 
-TEST_F(MemoryTest, OperatorsThatCannotSpillFailAndReleaseTheirMemory) {
+TEST_F(MemoryTest, ValuesThatExceedTheLimitFailAndReleaseTheirMemory) {
   const size_t reserved_size = get_reserved_work_memory();
   for (const char* query :
-       {"SELECT count(*) FROM {0} GROUP BY i", "SELECT count(DISTINCT i) FROM {0}",
-        "SELECT array_agg(i) FROM {0}", "SELECT sum(i ORDER BY i) FROM {0} GROUP BY i % 1000",
-        "SELECT FROM (VALUES (1)) v (j) LEFT JOIN {0} ON i = j", "SELECT sum(i) OVER () FROM {0}",
-        "WITH w AS (SELECT i FROM {0}) SELECT count(*) FROM w, w AS v",
-        "SELECT ARRAY(SELECT i FROM {0})", "SELECT 1 EXCEPT SELECT i FROM {0}"}) {
+       {"SELECT array_agg(i) FROM {0}", "SELECT array_agg(i ORDER BY i) FROM {0}",
+        "SELECT array_agg(i) FROM {0} GROUP BY i > 0", "SELECT ARRAY(SELECT i FROM {0})"}) {
     EXPECT_EQ(
         session.capture_state(fmt::format(fmt::runtime(query), "generate_series(1, 500000) AS i")),
         sql_state::kOutOfMemory)

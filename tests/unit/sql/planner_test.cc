@@ -57,14 +57,14 @@ TEST_F(PlannerTest, UsesIndexesForRanges) {
   EXPECT_EQ(count_scanned_rows("AND id BETWEEN 10 AND 14"), 5);
   EXPECT_EQ(count_scanned_rows("AND 97 < id"), 2);
   EXPECT_EQ(count_scanned_rows("AND tens = 2 AND ones < 3"), 3);
-  EXPECT_EQ(count_scanned_rows("AND (tens, ones) > (8, 5)"), 20);
+  EXPECT_EQ(count_scanned_rows("AND (tens, ones) > (8, 5)"), 14);
 }
 
 TEST_F(PlannerTest, UsesIndexOrder) {
   EXPECT_EQ(count_scanned_rows("ORDER BY id DESC LIMIT 3"), 3);
   EXPECT_EQ(count_scanned_rows("ORDER BY tens, ones LIMIT 3"), 3);
   EXPECT_EQ(count_scanned_rows("AND tens = 4 ORDER BY ones DESC LIMIT 2"), 2);
-  EXPECT_EQ(count_scanned_rows("ORDER BY tens, ones DESC LIMIT 3"), 100);
+  EXPECT_EQ(count_scanned_rows("ORDER BY tens, ones DESC LIMIT 3"), 11);
   EXPECT_EQ(count_scanned_rows("ORDER BY tens NULLS FIRST LIMIT 3"), 100);
   EXPECT_EQ(count_visits("SELECT min(id), max(name) FROM t WHERE visit(id)"), 2);
 }

@@ -33,7 +33,8 @@ class SqlSession : public SessionContext {
 
   void begin_transaction(
       transaction::IsolationLevel level = transaction::IsolationLevel::kReadCommitted) {
-    transaction_ = database_.begin({term_, level});
+    transaction_ = std::make_unique<transaction::Transaction>(
+        database_, transaction::TransactionOptions{term_, level});
   }
   void commit() { std::exchange(transaction_, nullptr)->commit(); }
   void rollback() { transaction_.reset(); }

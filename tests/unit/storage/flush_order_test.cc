@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "storage/batch.h"
+#include "storage/retrying_file.h"
 #include "storage/store.h"
-#include "storage/waiting_file.h"
 #include "tests/unit/common/test_support.h"
 
 namespace walshift::storage {

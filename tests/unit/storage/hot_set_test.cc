@@ -130,7 +130,7 @@ TEST_F(HotSetTest, ListsCachedRangesWhoseMissesWereOverwritten) {
   scan_hot_ranges(primary);
   scan_hot_ranges(primary);
   for (int count = 0; count < 10'000; ++count) {
-    scan_rows(primary, 0, Direction::kBackward);
+    primary.get_hot_set().record_scan({make_key(0), make_key(10)}, Direction::kBackward);
   }
   EXPECT_LT(transfer_pass(), 10'000);
   EXPECT_EQ(scan_hot_ranges(standby), 0);
@@ -161,9 +161,11 @@ TEST_F(HotSetTest, RandomSummariesAreLoadedOrRejected) {
   read_hot_rows(standby);
 }
 
-TEST(ValueCacheTest, VisitsExactlyTheCachedKeysAfterTheRingHasWrapped) {
+TEST(ValueCacheTest, VisitsExactlyTheCachedKeysAfterEvictions) {
   constexpr int kKeyCount = 20'000;
-  ValueCache cache(size_t{512} << 10);
+  const auto budget = std::make_shared<CacheBudget>(size_t{2} << 20);
+  budget->set_reserved_size(budget->get_capacity() - (size_t{512} << 10));
+  ValueCache cache(budget);
   for (int index = 0; index < kKeyCount; ++index) {
     cache.insert_value(make_key(index), 0, std::string(index * 37 % 900, 'x'));
   }
@@ -172,10 +174,11 @@ TEST(ValueCacheTest, VisitsExactlyTheCachedKeysAfterTheRingHasWrapped) {
   while (!cache.visit_new_keys(cursor, [&](std::string_view key) { visited_keys.emplace(key); })) {
   }
   EXPECT_GT(visited_keys.size(), 500);
+  budget->set_reserved_size(0);  // Otherwise a read that saves one entry can evict others.
   std::string value;
   for (int index = 0; index < kKeyCount; ++index) {
     ASSERT_EQ(visited_keys.contains(make_key(index)),
-              cache.find_value(make_key(index), ValueCache::kNewestState, value));
+              cache.find_value(make_key(index), kNewestState, value));
   }
 }
 

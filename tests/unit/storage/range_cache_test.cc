@@ -21,25 +21,37 @@ using StatePtr = std::shared_ptr<const State>;
 
 class StateIterator final : public Iterator {
  public:
-  StateIterator(const State& state, const KeyRange& range)
-      : entry_(state.values.lower_bound(range.begin)), end_(state.values.lower_bound(range.end)) {}
+  StateIterator(const State& state, const KeyRange& range, Direction direction)
+      : begin_(state.values.lower_bound(range.begin)),
+        end_(state.values.lower_bound(range.end)),
+        is_forward_(direction == Direction::kForward) {}
 
-  bool is_valid() const override { return entry_ != end_; }
-  std::string_view get_key() const override { return entry_->first; }
-  VersionedValue get_value() const override { return {1, entry_->second}; }
-  void advance() override { ++entry_; }
+  bool is_valid() const override { return begin_ != end_; }
+  std::string_view get_key() const override { return get_entry()->first; }
+  VersionedValue get_value() const override { return {1, get_entry()->second}; }
+  void advance() override { is_forward_ ? ++begin_ : --end_; }
 
  private:
-  std::map<std::string, std::string>::const_iterator entry_;
-  std::map<std::string, std::string>::const_iterator end_;
+  using Entry = std::map<std::string, std::string>::const_iterator;
+
+  Entry get_entry() const { return is_forward_ ? begin_ : std::prev(end_); }
+
+  Entry begin_;
+  Entry end_;
+  const bool is_forward_;
 };
+
+Direction choose_direction(std::mt19937& random) {
+  return random() % 2 == 0 ? Direction::kForward : Direction::kBackward;
+}
 
 std::string make_key(size_t index) { return std::to_string(10000 + index); }
 
 // A cache in front of a model of the store.
 class CachedModel {
  public:
-  explicit CachedModel(size_t capacity_bytes) : cache_(capacity_bytes, 0) {}
+  explicit CachedModel(size_t capacity_bytes)
+      : cache_(std::make_shared<CacheBudget>(capacity_bytes), 0) {}
 
   StatePtr get_state() {
     const std::lock_guard guard(mutex_);
@@ -80,16 +92,21 @@ class CachedModel {
 
   // Compares a scan with the model, and returns the number of ranges that the cache lacked.
   size_t check_scan(
-      const State& state, size_t first_index, size_t key_count,
+      const State& state, size_t first_index, size_t key_count, Direction direction,
       const std::function<void()>& after_entry = [] {}) {
     size_t miss_count = 0;
     const KeyRange range{make_key(first_index), make_key(first_index + key_count)};
-    const auto actual =
-        create_caching_iterator(cache_, state.sequence, range, [&](const KeyRange& keys) {
+    const auto create_iterator = direction == Direction::kForward
+                                     ? create_caching_iterator
+                                     : create_backward_caching_iterator;
+    const auto actual = create_iterator(
+        cache_, state.sequence, range,
+        [&](const KeyRange& keys) {
           ++miss_count;
-          return std::make_unique<StateIterator>(state, keys);
-        });
-    StateIterator expected(state, range);
+          return std::make_unique<StateIterator>(state, keys, direction);
+        },
+        nullptr);
+    StateIterator expected(state, range, direction);
     for (; expected.is_valid() && actual->is_valid(); expected.advance(), actual->advance()) {
       EXPECT_EQ(actual->get_key(), expected.get_key());
       EXPECT_EQ(actual->get_value().bytes, expected.get_value().bytes);
@@ -109,16 +126,18 @@ class CachedModel {
 };
 
 TEST(RangeCacheTest, KeepsPagesCurrentUntilNoScanReadsThem) {
-  std::mt19937 random(1);
-  CachedModel model(size_t{1} << 20);
-  model.write_random_batch(random, kKeyCount);
-  EXPECT_EQ(model.check_scan(*model.get_state(), 0, kKeyCount), 1);
-  model.write_random_batch(random, 20);
-  EXPECT_EQ(model.check_scan(*model.get_state(), 0, kKeyCount), 0);
-  for (int batch_index = 0; batch_index < 100; ++batch_index) {
+  for (const Direction direction : {Direction::kForward, Direction::kBackward}) {
+    std::mt19937 random(1);
+    CachedModel model(size_t{1} << 20);
+    model.write_random_batch(random, kKeyCount);
+    EXPECT_EQ(model.check_scan(*model.get_state(), 0, kKeyCount, direction), 1);
     model.write_random_batch(random, 20);
+    EXPECT_EQ(model.check_scan(*model.get_state(), 0, kKeyCount, direction), 0);
+    for (int batch_index = 0; batch_index < 100; ++batch_index) {
+      model.write_random_batch(random, 20);
+    }
+    EXPECT_EQ(model.check_scan(*model.get_state(), 0, kKeyCount, direction), 1);
   }
-  EXPECT_EQ(model.check_scan(*model.get_state(), 0, kKeyCount), 1);
 }
 
 TEST(RangeCacheTest, ScansOfOldAndNewStatesMatchTheModelDuringWrites) {
@@ -130,10 +149,10 @@ TEST(RangeCacheTest, ScansOfOldAndNewStatesMatchTheModelDuringWrites) {
       model.write_random_batch(random, random() % 100 == 0 ? 1500 : 5, random() % 30 == 0);
       states[random() % states.size()] = model.get_state();
     };
-    for (int step = 0; step < 1000 && !HasFailure(); ++step) {
+    for (int step = 0; step < 2000 && !HasFailure(); ++step) {
       write_batch();
       const StatePtr state = step % 2 == 0 ? model.get_state() : states[random() % states.size()];
-      model.check_scan(*state, random() % kKeyCount, random() % 200, [&] {
+      model.check_scan(*state, random() % kKeyCount, random() % 200, choose_direction(random), [&] {
         if (random() % 100 == 0) {
           write_batch();
         }
@@ -148,7 +167,8 @@ TEST(RangeCacheTest, ConcurrentScansMatchTheModel) {
   for (int seed = 0; seed < 2; ++seed) {
     readers.emplace_back([&model, seed](const std::stop_token& stop) {
       for (std::mt19937 random(seed); !stop.stop_requested() && !HasFailure();) {
-        model.check_scan(*model.get_state(), random() % kKeyCount, random() % 200);
+        model.check_scan(*model.get_state(), random() % kKeyCount, random() % 200,
+                         choose_direction(random));
       }
     });
   }

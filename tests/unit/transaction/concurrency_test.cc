@@ -56,7 +56,7 @@ TEST_F(ConcurrencyTest, TermChangeFailsOnlyTruncatedCommitsAndTheirDependents) {
   add_amount(*second, 1, 5);
   auto lost_commit = start_commit(*second);
   auto dependent = begin_transaction();
-  EXPECT_TRUE(dependent->lock_row(table, make_key(1)));
+  EXPECT_TRUE(dependent->get_row_locker().lock_row(table, make_key(1)));
   auto unappended = begin_transaction();
   add_amount(*unappended, 2, 1);
   wal.end_term();
@@ -96,15 +96,15 @@ TEST_F(ConcurrencyTest, PendingVersionOutlivesTerminatedSession) {
   is_apply_paused = false;
   second->commit();
   EXPECT_EQ(scan_committed_items()[0], (Item{1, 1, 15}));
-  begin_transaction()->lock_table(table.oid, LockMode::kAccessExclusive);
+  begin_transaction()->get_object_locker().lock_table(table.oid, LockMode::kAccessExclusive);
 }
 
 TEST_F(ConcurrencyTest, UnwrittenRowStaysLockedUntilTheCommitIsVisible) {
   is_apply_paused = true;
-  first->lock_row(table, make_key(1));
+  first->get_row_locker().lock_row(table, make_key(1));
   add_amount(*first, 2, 10);
   auto commit = start_commit(*first);
-  auto lock = start_task([&] { second->lock_row(table, make_key(1)); });
+  auto lock = start_task([&] { second->get_row_locker().lock_row(table, make_key(1)); });
   EXPECT_TRUE(is_blocked(lock));
   is_apply_paused = false;
   EXPECT_EQ(lock.get(), "00000");
@@ -112,9 +112,9 @@ TEST_F(ConcurrencyTest, UnwrittenRowStaysLockedUntilTheCommitIsVisible) {
 }
 
 TEST_F(ConcurrencyTest, UncommittedInsertBlocksOnlyInserts) {
-  first->insert_row(table, make_row({3, 3, 0}));
-  EXPECT_FALSE(second->lock_row(table, make_key(3)));
-  auto insert = start_task([&] { second->insert_row(table, make_row({4, 3, 0})); });
+  first->get_writer().insert_row(table, make_row({3, 3, 0}));
+  EXPECT_FALSE(second->get_row_locker().lock_row(table, make_key(3)));
+  auto insert = start_task([&] { second->get_writer().insert_row(table, make_row({4, 3, 0})); });
   EXPECT_TRUE(is_blocked(insert));
   first->commit();
   EXPECT_EQ(insert.get(), "23505");
@@ -122,23 +122,27 @@ TEST_F(ConcurrencyTest, UncommittedInsertBlocksOnlyInserts) {
 
 TEST_F(ConcurrencyTest, WaitPoliciesAndLockTimeout) {
   add_amount(*first, 1, 1);
-  EXPECT_FALSE(second->lock_row(table, make_key(1), WaitPolicy::kSkip));
-  EXPECT_EQ(capture_sql_state([&] { second->lock_row(table, make_key(1), WaitPolicy::kError); }),
+  EXPECT_FALSE(second->get_row_locker().lock_row(table, make_key(1), WaitPolicy::kSkip));
+  EXPECT_EQ(capture_sql_state(
+                [&] { second->get_row_locker().lock_row(table, make_key(1), WaitPolicy::kError); }),
             "55P03");
-  second->set_lock_timeout(10ms);
-  EXPECT_EQ(capture_sql_state([&] { second->lock_table(table.oid, LockMode::kShare); }), "55P03");
+  second->get_context().set_lock_timeout(10ms);
+  EXPECT_EQ(capture_sql_state(
+                [&] { second->get_object_locker().lock_table(table.oid, LockMode::kShare); }),
+            "55P03");
 }
 
 TEST_F(ConcurrencyTest, ScannedRowIsFollowedAcrossKeyUpdates) {
   const KeyUpdateRetention retention = second->retain_key_updates();
   for (const int64_t id : {1, 11}) {
     auto transaction = begin_transaction();
-    transaction->update_row(table, *transaction->lock_row(table, make_key(id)),
-                            make_row({id + 10, 1, 0}));
+    transaction->get_writer().update_row(
+        table, *transaction->get_row_locker().lock_row(table, make_key(id)),
+        make_row({id + 10, 1, 0}));
     transaction->commit();
   }
   commit_items({{1, 9, 9}});
-  const LockedRow row = second->lock_scanned_row(table, make_key(1)).value();
+  const LockedRow row = second->get_row_locker().lock_scanned_row(table, make_key(1)).value();
   EXPECT_EQ(make_item(row.values), (Item{21, 1, 0}));
   EXPECT_TRUE(row.is_newer_than_snapshot);
 }
@@ -146,25 +150,28 @@ TEST_F(ConcurrencyTest, ScannedRowIsFollowedAcrossKeyUpdates) {
 TEST_F(ConcurrencyTest, RepeatableReadRejectsEvenAnUpdateWithoutEffect) {
   auto reader = begin_transaction(IsolationLevel::kRepeatableRead);
   add_amount(*first, 1, 0);
-  first->delete_row(table, *first->lock_row(table, make_key(2)));
-  first->insert_row(table, make_row({3, 3, 0}));
+  first->get_writer().delete_row(table, *first->get_row_locker().lock_row(table, make_key(2)));
+  first->get_writer().insert_row(table, make_row({3, 3, 0}));
   first->commit();
   EXPECT_EQ(scan_items(*reader), (Items{{1, 1, 0}, {2, 2, 0}}));
   RowValues values;
-  EXPECT_TRUE(reader->read_row(table, make_key(2), values));
-  EXPECT_FALSE(reader->read_row(table, make_key(3), values));
-  EXPECT_FALSE(reader->lock_row(table, make_key(3)));
-  EXPECT_EQ(capture_sql_state([&] { reader->lock_row(table, make_key(1)); }), "40001");
-  EXPECT_EQ(capture_sql_state([&] { reader->lock_row(table, make_key(2)); }), "40001");
+  EXPECT_TRUE(reader->get_reader().read_row(table, make_key(2), values));
+  EXPECT_FALSE(reader->get_reader().read_row(table, make_key(3), values));
+  EXPECT_FALSE(reader->get_row_locker().lock_row(table, make_key(3)));
+  EXPECT_EQ(capture_sql_state([&] { reader->get_row_locker().lock_row(table, make_key(1)); }),
+            "40001");
+  EXPECT_EQ(capture_sql_state([&] { reader->get_row_locker().lock_row(table, make_key(2)); }),
+            "40001");
 }
 
 TEST_F(ConcurrencyTest, UpsertDoesNotDeadlockWithDelete) {
-  const LockedRow row = first->lock_row(table, make_key(1)).value();
+  const LockedRow row = first->get_row_locker().lock_row(table, make_key(1)).value();
   auto upsert = start_task([&] {
-    EXPECT_FALSE(second->lock_conflicting_row(table, table.indexes[0], make_row({5, 1, 0})));
+    EXPECT_FALSE(second->get_row_locker().lock_conflicting_row(table, table.indexes[0],
+                                                               make_row({5, 1, 0})));
   });
   EXPECT_TRUE(is_blocked(upsert));
-  first->delete_row(table, row);
+  first->get_writer().delete_row(table, row);
   first->commit();
   EXPECT_EQ(upsert.get(), "00000");
 }
@@ -179,28 +186,32 @@ TEST_F(ConcurrencyTest, DeadlockAbortsExactlyOneTransaction) {
 }
 
 TEST_F(ConcurrencyTest, CycleThroughQueueOrderAbortsNothing) {
-  first->lock_object(1, LockMode::kAccessShare);
-  second->lock_object(2, LockMode::kAccessExclusive);
-  auto exclusive_task =
-      start_task([&] { begin_transaction()->lock_object(1, LockMode::kAccessExclusive); });
+  first->get_object_locker().lock_object(1, LockMode::kAccessShare);
+  second->get_object_locker().lock_object(2, LockMode::kAccessExclusive);
+  auto exclusive_task = start_task(
+      [&] { begin_transaction()->get_object_locker().lock_object(1, LockMode::kAccessExclusive); });
   EXPECT_TRUE(is_blocked(exclusive_task));
-  auto first_task =
-      start_task([&] { std::exchange(first, nullptr)->lock_object(2, LockMode::kAccessShare); });
-  std::exchange(second, nullptr)->lock_object(1, LockMode::kAccessShare);
+  auto first_task = start_task([&] {
+    std::exchange(first, nullptr)->get_object_locker().lock_object(2, LockMode::kAccessShare);
+  });
+  std::exchange(second, nullptr)->get_object_locker().lock_object(1, LockMode::kAccessShare);
   EXPECT_EQ(first_task.get(), "00000");
   EXPECT_EQ(exclusive_task.get(), "00000");
 }
 
 TEST_F(ConcurrencyTest, OverlappingSharedRowLocksPassAWaiterWithoutStarvingIt) {
   const auto try_share = [&](Transaction& transaction) {
-    return transaction.lock_row(table, make_key(1), WaitPolicy::kSkip, RowLockMode::kKeyShare)
+    return transaction.get_row_locker()
+        .lock_row(table, make_key(1), WaitPolicy::kSkip, RowLockMode::kKeyShare)
         .has_value();
   };
   ASSERT_TRUE(try_share(*first));
   std::atomic<bool> is_waiting = false;
-  const auto writer = database->begin({.term = term, .is_waiting_for_lock = &is_waiting});
-  auto lock = start_task(
-      [&] { writer->lock_row(table, make_key(1), WaitPolicy::kWait, RowLockMode::kUpdate); });
+  const auto writer = std::make_unique<Transaction>(
+      *database, TransactionOptions{.term = term, .is_waiting_for_lock = &is_waiting});
+  auto lock = start_task([&] {
+    writer->get_row_locker().lock_row(table, make_key(1), WaitPolicy::kWait, RowLockMode::kUpdate);
+  });
   while (!is_waiting) {
     std::this_thread::yield();
   }
@@ -223,8 +234,8 @@ TEST_F(ConcurrencyTest, IndexBuildIncludesAnAppendedCommit) {
   auto commit = start_commit(*first);
   const catalog::Index index{107, "items_amount_key", 108, {3}, true};
   auto build = start_task([&] {
-    second->lock_table(table.oid, LockMode::kShare);
-    second->build_index(table, index);
+    second->get_object_locker().lock_table(table.oid, LockMode::kShare);
+    second->get_schema_writer().build_index(table, index);
   });
   EXPECT_TRUE(is_blocked(build));
   is_apply_paused = false;

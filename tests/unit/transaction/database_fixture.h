@@ -8,6 +8,7 @@
 
 #include "tests/unit/common/test_support.h"
 #include "transaction/database.h"
+#include "transaction/transaction.h"
 
 namespace walshift::transaction {
 
@@ -100,7 +101,7 @@ class DatabaseFixture : public testing::Test {
 
   std::unique_ptr<Transaction> begin_transaction(
       IsolationLevel level = IsolationLevel::kReadCommitted) {
-    auto transaction = database->begin({term, level});
+    auto transaction = std::make_unique<Transaction>(*database, TransactionOptions{term, level});
     transaction->begin_statement();
     return transaction;
   }
@@ -114,13 +115,14 @@ class DatabaseFixture : public testing::Test {
   }
 
   static void put_table(Transaction& transaction, const catalog::Table& definition) {
-    transaction.change_catalog(std::array{catalog::make_put_change(definition)});
+    transaction.get_schema_writer().change_catalog(
+        std::array{catalog::make_put_change(definition)});
   }
 
   void commit_items(const Items& items) {
     auto transaction = begin_transaction();
     for (const Item& item : items) {
-      transaction->insert_row(table, make_row(item));
+      transaction->get_writer().insert_row(table, make_row(item));
     }
     transaction->commit();
   }
@@ -129,17 +131,17 @@ class DatabaseFixture : public testing::Test {
 
   void add_amount(Transaction& transaction, int64_t id, int64_t amount) {
     transaction.begin_statement();
-    transaction.lock_table(table.oid, LockMode::kRowExclusive);
-    const LockedRow row = transaction.lock_row(table, make_key(id)).value();
+    transaction.get_object_locker().lock_table(table.oid, LockMode::kRowExclusive);
+    const LockedRow row = transaction.get_row_locker().lock_row(table, make_key(id)).value();
     Item item = make_item(row.values);
     item[2] += amount;
-    transaction.update_row(table, row, make_row(item));
+    transaction.get_writer().update_row(table, row, make_row(item));
   }
 
   Items scan_items(Transaction& transaction, const ScanRange& range = {}) {
     transaction.begin_statement();
     Items items;
-    const auto scan = transaction.open_scan(table, range);
+    const auto scan = transaction.get_reader().open_scan(table, range);
     for (TableRow row; scan->read_row(row);) {
       items.push_back(make_item(row.values));
     }

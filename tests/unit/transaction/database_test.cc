@@ -9,7 +9,9 @@ class DatabaseTest : public DatabaseFixture {
  protected:
   std::vector<EntryType> commit_and_list_entries(Transaction& transaction,
                                                  wal::RecordType expected_type) {
-    transaction.get_xid();
+    if (expected_type == wal::RecordType::kRichTransaction) {
+      transaction.get_context().get_xid();  // Its reservation must precede start_lsn.
+    }
     const Lsn start_lsn = wal.get_insert_watermark().get_lsn();
     const wal::Batch batch = wal.read_batch(start_lsn, transaction.commit(), 1);
     const wal::Record record = batch.iterate_records().read_record().value();
@@ -29,10 +31,11 @@ TEST_F(DatabaseTest, LeanRecordHasNetEffectAndRejectedOneIsEncodedRich) {
   const auto make_changes = [&] {
     auto transaction = begin_transaction();
     add_amount(*transaction, 1, 1);
-    transaction->insert_row(table, make_row({2, 2, 0}));
-    transaction->emit_message({true, "prefix", "content"});
+    transaction->get_writer().insert_row(table, make_row({2, 2, 0}));
+    transaction->get_writer().emit_message({true, "prefix", "content"});
     add_amount(*transaction, 1, 1);
-    transaction->delete_row(table, *transaction->lock_row(table, make_key(2)));
+    transaction->get_writer().delete_row(
+        table, *transaction->get_row_locker().lock_row(table, make_key(2)));
     return transaction;
   };
   EXPECT_THAT(commit_and_list_entries(*make_changes(), wal::RecordType::kLeanTransaction),
@@ -54,12 +57,12 @@ TEST(CommitRecordTest, RejectsMalformedPayload) {
 TEST_F(DatabaseTest, ScanDoesNotSeeTheWritesOfItsStatement) {
   table.primary_key.reset();
   auto transaction = begin_transaction();
-  transaction->insert_row(table, make_row({1, kNull, 0}));
+  transaction->get_writer().insert_row(table, make_row({1, kNull, 0}));
   for (int round = 0; round < 3; ++round) {
     transaction->begin_statement();
-    const auto scan = transaction->open_scan(table);
+    const auto scan = transaction->get_reader().open_scan(table);
     for (TableRow row; scan->read_row(row);) {
-      transaction->insert_row(table, row.values);
+      transaction->get_writer().insert_row(table, row.values);
     }
   }
   transaction->commit();
@@ -71,32 +74,35 @@ TEST_F(DatabaseTest, SequenceNeverRepeatsAcrossTerms) {
   int64_t last_value = 0;
   for (const int count : {1, 32, 33, 500, 1}) {
     for (int index = 0; index < count; ++index) {
-      const int64_t value = begin_transaction()->advance_sequence(sequence);
+      const int64_t value = begin_transaction()->get_sequences().advance_sequence(sequence);
       ASSERT_TRUE(index == 0 ? value > last_value : value == last_value + 1);
       last_value = value;
     }
     start_next_term();
   }
-  begin_transaction()->set_sequence(sequence, 100000, false);
+  begin_transaction()->get_sequences().set_sequence(sequence, 100000, false);
   open_database();
-  EXPECT_EQ(begin_transaction()->advance_sequence(sequence), 100000);
-  EXPECT_EQ(capture_sql_state([&] { begin_transaction()->advance_sequence(sequence); }), "2200H");
+  EXPECT_EQ(begin_transaction()->get_sequences().advance_sequence(sequence), 100000);
+  EXPECT_EQ(
+      capture_sql_state([&] { begin_transaction()->get_sequences().advance_sequence(sequence); }),
+      "2200H");
 }
 
 TEST_F(DatabaseTest, ExportedSnapshotSurvivesTruncation) {
   commit_items({{1, 1, 0}});
   auto exporter = begin_transaction(IsolationLevel::kRepeatableRead);
-  const std::string name = exporter->export_snapshot();
+  const std::string name = exporter->get_visibility().export_snapshot();
   catalog::Table truncated_table = table;
   truncated_table.storage_id = 300;
   auto truncation = begin_transaction();
   put_table(*truncation, truncated_table);
   truncation->commit();
   RowValues values;
-  EXPECT_FALSE(begin_transaction()->read_row(table, make_key(1), values));
+  EXPECT_FALSE(begin_transaction()->get_reader().read_row(table, make_key(1), values));
 
-  auto importer = database->begin({term, IsolationLevel::kRepeatableRead});
-  importer->import_snapshot(database->find_exported_snapshot(name));
+  auto importer = std::make_unique<Transaction>(
+      *database, TransactionOptions{term, IsolationLevel::kRepeatableRead});
+  importer->get_visibility().import_snapshot(database->find_exported_snapshot(name));
   exporter->rollback();
   EXPECT_EQ(capture_sql_state([&] { database->find_exported_snapshot(name); }), "42704");
   EXPECT_EQ(scan_items(*importer), (Items{{1, 1, 0}}));
@@ -124,7 +130,11 @@ TEST_F(DatabaseTest, CatalogHistorySurvivesRestartAndDiscard) {
 }
 
 TEST_F(DatabaseTest, StandbyTransactionCannotWrite) {
-  EXPECT_EQ(capture_sql_state([&] { database->begin({})->insert_row(table, make_row({1, 1, 0})); }),
+  EXPECT_EQ(capture_sql_state([&] {
+              std::make_unique<Transaction>(*database, TransactionOptions{})
+                  ->get_writer()
+                  .insert_row(table, make_row({1, 1, 0}));
+            }),
             "25006");
 }
 

@@ -22,11 +22,12 @@ class LargeTransactionTest : public DatabaseFixture {
   // Updates the rows with even ids, in one statement.
   void update_even_rows(Transaction& transaction, int64_t id_increment = 0) {
     transaction.begin_statement();
-    const auto scan = transaction.open_scan(table);
+    const auto scan = transaction.get_reader().open_scan(table);
     for (TableRow scanned; scan->read_row(scanned);) {
       if (const Item item = make_item(scanned.values); item[0] % 2 == 0) {
-        transaction.update_row(table, transaction.lock_scanned_row(table, scanned.key).value(),
-                               make_row({item[0] + id_increment, item[1], item[2] + 1}));
+        transaction.get_writer().update_row(
+            table, transaction.get_row_locker().lock_scanned_row(table, scanned.key).value(),
+            make_row({item[0] + id_increment, item[1], item[2] + 1}));
       }
     }
   }
@@ -35,13 +36,15 @@ class LargeTransactionTest : public DatabaseFixture {
   Items append_even_rows(Transaction& transaction) {
     Items new_items;
     for (int64_t id = kRowCount; id <= kLastAppendedId; id += 2) {
-      transaction.insert_row(table, make_row(new_items.emplace_back(Item{id, id, id})));
+      transaction.get_writer().insert_row(table,
+                                          make_row(new_items.emplace_back(Item{id, id, id})));
     }
     return new_items;
   }
 
   bool is_locked(int64_t id, RowLockMode mode = RowLockMode::kNoKeyUpdate) {
-    return !begin_transaction()->lock_row(table, make_key(id), WaitPolicy::kSkip, mode);
+    return !begin_transaction()->get_row_locker().lock_row(table, make_key(id), WaitPolicy::kSkip,
+                                                           mode);
   }
 
   void commit_amount(int64_t id, int64_t amount) {
@@ -78,7 +81,7 @@ TEST_F(LargeTransactionTest, OlderSnapshotReadsStorageThatWasDroppedUnderAnOverl
   put_table(*large, truncated_table);
   large->commit();
   RowValues values;
-  ASSERT_TRUE(reader->read_row(table, make_key(2), values));
+  ASSERT_TRUE(reader->get_reader().read_row(table, make_key(2), values));
   EXPECT_EQ(make_item(values), items[2]);
 }
 
@@ -109,7 +112,7 @@ TEST_F(LargeTransactionTest, SmallRecordsThatDrainWideRowsArePublishedInBoundedB
 
 TEST_F(LargeTransactionTest, SpilledInsertExcludesDuplicate) {
   auto large = begin_transaction();
-  large->insert_row(table, make_row({-1, -1, 0}));
+  large->get_writer().insert_row(table, make_row({-1, -1, 0}));
   update_even_rows(*large);
   auto duplicate = start_task([&] { commit_items({{-3, -1, 0}}); });
   EXPECT_TRUE(is_blocked(duplicate));
@@ -140,14 +143,14 @@ TEST_F(LargeTransactionTest, AscendingInsertsLockExactlyTheirKeys) {
     return start_task([this, id] { commit_items({{id, -id, 0}}); });
   };
   const Savepoint savepoint = large->create_savepoint();
-  large->insert_row(table, make_row({kLastAppendedId + 2, kNull, 0}));
+  large->get_writer().insert_row(table, make_row({kLastAppendedId + 2, kNull, 0}));
   auto released = start_insert(kLastAppendedId + 2);
   auto packed = start_insert(2 * kRowCount);
   auto appended = start_insert(kLastAppendedId);
   auto other_large = start_task([&] {
     auto transaction = begin_transaction();
     update_even_rows(*transaction);
-    transaction->insert_row(table, make_row({kLastAppendedId - 2, kNull, 0}));
+    transaction->get_writer().insert_row(table, make_row({kLastAppendedId - 2, kNull, 0}));
   });
   EXPECT_EQ(start_insert(2 * kRowCount + 1).get(), "00000");
   EXPECT_EQ(start_insert(kLastAppendedId - 1).get(), "00000");
@@ -158,6 +161,36 @@ TEST_F(LargeTransactionTest, AscendingInsertsLockExactlyTheirKeys) {
   large->commit();
   EXPECT_THAT((std::vector{packed.get(), appended.get(), other_large.get()}),
               testing::Each("23505"));
+}
+
+TEST_F(LargeTransactionTest, UnorderedInsertsLockExactlyTheirKeys) {
+  auto large = begin_transaction();
+  const auto insert_row = [&](int64_t id) {
+    large->get_writer().insert_row(table, make_row({id, kNull, 0}));
+  };
+  const auto start_insert = [&](int64_t id) {
+    return start_task([this, id] { commit_items({{id, -id, 0}}); });
+  };
+  const auto get_id = [](int64_t index) { return kRowCount + 2 * (index * 1009 % kRowCount); };
+  for (int64_t index = 0; index < kRowCount; ++index) {
+    insert_row(get_id(index));
+    ASSERT_EQ(capture_sql_state([&] { insert_row(get_id(index / 2)); }), "23505");
+    // After a spill, this key may still be on its way to the index.
+    ASSERT_EQ(capture_sql_state([&] { insert_row(get_id(index)); }), "23505");
+  }
+  const int64_t last_id = get_id(kRowCount - 1);
+  const Savepoint savepoint = large->create_savepoint();
+  insert_row(last_id - 1);
+  auto released = start_insert(last_id - 1);
+  auto spilled = start_insert(get_id(kRowCount / 2));
+  auto appended = start_insert(last_id);
+  EXPECT_EQ(start_insert(last_id + 1).get(), "00000");
+  EXPECT_TRUE(is_blocked(released));
+  large->rollback_to_savepoint(savepoint);
+  EXPECT_EQ(released.get(), "00000");
+  EXPECT_TRUE(is_blocked(spilled) && is_blocked(appended));
+  large->commit();
+  EXPECT_THAT((std::vector{spilled.get(), appended.get()}), testing::Each("23505"));
 }
 
 TEST_F(LargeTransactionTest, ScansMergeAscendingInsertsWithLaterWrites) {
@@ -195,11 +228,13 @@ TEST_F(LargeTransactionTest, WriterFollowsSpilledKeyUpdates) {
   update_even_rows(*large, 10'000);
   update_even_rows(*large, 10'000);
   large->begin_statement();
-  large->delete_row(table, large->lock_row(table, make_key(20'004)).value());
+  large->get_writer().delete_row(table,
+                                 large->get_row_locker().lock_row(table, make_key(20'004)).value());
   large->commit();
-  EXPECT_EQ(make_item(follower->lock_scanned_row(table, make_key(2)).value().values),
-            (Item{20'002, 2, 2}));
-  EXPECT_FALSE(follower->lock_scanned_row(table, make_key(4)));
+  EXPECT_EQ(
+      make_item(follower->get_row_locker().lock_scanned_row(table, make_key(2)).value().values),
+      (Item{20'002, 2, 2}));
+  EXPECT_FALSE(follower->get_row_locker().lock_scanned_row(table, make_key(4)));
 }
 
 TEST_F(LargeTransactionTest, EveryDrainStepKeepsSnapshotsAndSurvivesRestart) {

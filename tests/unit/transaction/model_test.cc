@@ -25,15 +25,15 @@ class ModelTest : public DatabaseFixture, public testing::WithParamInterface<int
     const auto saved_model = model;
     const int64_t id = draw_number();
     const Item item{draw_number(3) == 0 ? draw_number() : id, draw_nullable(), draw_nullable()};
-    const auto row = transaction.lock_row(table, make_key(id));
+    const auto row = transaction.get_row_locker().lock_row(table, make_key(id));
     ASSERT_EQ(row.has_value(), model.erase(id) == 1);
     SqlState state = "00000";
     if (row && draw_number(3) == 0) {
-      transaction.delete_row(table, *row);
+      transaction.get_writer().delete_row(table, *row);
     } else {
       state = capture_sql_state([&] {
-        row ? transaction.update_row(table, *row, make_row(item))
-            : transaction.insert_row(table, make_row(item));
+        row ? transaction.get_writer().update_row(table, *row, make_row(item))
+            : transaction.get_writer().insert_row(table, make_row(item));
       });
       ASSERT_EQ(state, has_duplicate(item) ? "23505" : "00000");
       model[item[0]] = item;

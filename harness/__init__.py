@@ -1,0 +1,1 @@
+"""Runs clusters, clients and the order checker, for both the tests and the benchmarks."""

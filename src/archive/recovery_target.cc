@@ -1,0 +1,86 @@
+#include "archive/recovery_target.h"
+
+#include "common/error.h"
+#include "types/datetime.h"
+#include "types/type.h"
+
+namespace walshift::archive {
+
+std::string format_time(WallTime time) {
+  std::string text;
+  types::append_datetime(text, time, types::kTimestamptz, {}, {});
+  return text;
+}
+
+TargetFinder::TargetFinder(RecoveryTarget target, Lsn backup_end_lsn,
+                           std::optional<WallTime> backup_time)
+    : target_(target),
+      backup_end_lsn_(backup_end_lsn),
+      end_lsn_(backup_end_lsn),
+      end_time_(backup_time),
+      is_end_time_unknown_(!backup_time),
+      has_reached_target_(target.lsn == backup_end_lsn) {
+  if ((target.lsn && *target.lsn < backup_end_lsn) || (target.time && target.time < backup_time)) {
+    throw_target_before_backup();
+  }
+}
+
+bool TargetFinder::accept_record(const wal::Record& record) {
+  const std::optional<WallTime> time = time_reader_.read_time(record);
+  if (target_.time && time > target_.time) {
+    if (record.end_lsn <= backup_end_lsn_) {
+      end_time_ = time;
+      throw_target_before_backup();
+    }
+    if (is_end_time_unknown_) {
+      throw Error(sql_state::kInvalidParameterValue,
+                  "cannot find {}: the last commits before LSN {} have no time", describe_target(),
+                  format_lsn(record.start_lsn))
+          .with_hint(fmt::format("Lean commits have a time only while a node archives. Use "
+                                 "--target-lsn, or a time from {} on.",
+                                 format_time(*time)));
+    }
+    has_reached_target_ = true;
+    return false;
+  }
+  if (target_.lsn && record.end_lsn >= *target_.lsn) {
+    has_reached_target_ = true;
+    if (record.end_lsn > *target_.lsn) {
+      return false;
+    }
+  }
+  end_lsn_ = std::max(end_lsn_, record.end_lsn);
+  end_time_ = std::max(end_time_, time);
+  if (time || record.type == wal::RecordType::kLeanTransaction ||
+      record.type == wal::RecordType::kCommit) {
+    is_end_time_unknown_ = !time;
+  }
+  return true;
+}
+
+void TargetFinder::check_end_of_archive() const {
+  // The printed end of an archive is a valid target.
+  if (target_.lsn || (target_.time && (target_.time != end_time_ || is_end_time_unknown_))) {
+    throw Error(sql_state::kInvalidParameterValue, "{} is beyond the archive, which ends at {}",
+                describe_target(), describe_end())
+        .with_hint("WAL reaches the archive within 10 s. Without a target, all of it is restored.");
+  }
+}
+
+void TargetFinder::throw_target_before_backup() const {
+  throw Error(sql_state::kInvalidParameterValue,
+              "{} is before the end of the backup, which reaches {}", describe_target(),
+              describe_end())
+      .with_hint("Use an earlier backup.");
+}
+
+std::string TargetFinder::describe_target() const {
+  return target_.lsn ? "the target LSN " + format_lsn(*target_.lsn)
+                     : "the target time " + format_time(*target_.time);
+}
+
+std::string TargetFinder::describe_end() const {
+  return "LSN " + format_lsn(end_lsn_) + (end_time_ ? " (" + format_time(*end_time_) + ")" : "");
+}
+
+}  // namespace walshift::archive

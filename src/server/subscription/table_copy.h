@@ -1,0 +1,14 @@
+#pragma once
+
+#include "server/subscription/published_tables.h"
+#include "server/subscription/worker_session.h"
+
+namespace walshift::server {
+
+// Copies `tables`, by local OID, in parallel from one new snapshot of `publisher`. Each table
+// commits whole, with the snapshot's LSN. The first failure cancels the unfinished ones. The stream
+// will continue at `applied_lsn`.
+void copy_tables(const WorkerContext& context, Publisher publisher,
+                 const std::map<Oid, TableName>& tables, Lsn applied_lsn);
+
+}  // namespace walshift::server

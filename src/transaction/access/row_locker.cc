@@ -1,0 +1,156 @@
+#include "transaction/access/row_locker.h"
+
+#include "transaction/conflict_errors.h"
+#include "transaction/keys.h"
+#include "transaction/primary_state.h"
+
+namespace walshift::transaction {
+namespace {
+
+std::nullopt_t handle_unavailable_row(const catalog::Table& table, WaitPolicy policy) {
+  if (policy == WaitPolicy::kError) {
+    throw Error(sql_state::kLockNotAvailable, "could not obtain lock on row in relation \"{}\"",
+                table.name);
+  }
+  return std::nullopt;
+}
+
+bool have_equal_keys(const catalog::Table& table, const RowValues& left, const RowValues& right) {
+  return std::ranges::all_of(table.list_indexes(), [&](const catalog::Index* index) {
+    return !is_referenceable(*index) ||
+           make_index_key(table, *index, left) == make_index_key(table, *index, right);
+  });
+}
+
+}  // namespace
+
+std::optional<LockedRow> RowLocker::lock_row(const catalog::Table& table, std::string_view key,
+                                             WaitPolicy policy, RowLockMode mode) {
+  context_.check_writable("a command that locks rows");
+  context_.get_write_state().spill_if_due();
+  std::optional<LockedKey> locked = keys_.try_lock_key(key, /*should_wait=*/false, mode);
+  if (!locked) {
+    if (keys_.is_uncommitted_insert(key)) {
+      return std::nullopt;
+    }
+    if (policy != WaitPolicy::kWait) {
+      return handle_unavailable_row(table, policy);
+    }
+    locked = keys_.try_lock_key(key, /*should_wait=*/true, mode);
+  }
+  // An update that keeps the keys does not conflict with kKeyShare, so the snapshot's row stands.
+  if (mode == RowLockMode::kKeyShare && locked->value &&
+      locked->lsn > visibility_.get_snapshot_lsn()) {
+    LockedRow row{.key = locked->key,
+                  .new_lock = locked->new_lock,
+                  .write_set = context_.get_write_state().share_write_set()};
+    if (reader_.read_row(table, key, row.values) &&
+        have_equal_keys(table, row.values, keys_.make_locked_row(table, *locked).values)) {
+      return row;
+    }
+  }
+  if (locked->value &&
+      !(context_.is_repeatable_read() && locked->lsn > visibility_.get_snapshot_lsn())) {
+    return keys_.make_locked_row(table, *locked);
+  }
+  keys_.release_lock(locked->new_lock);
+  if (locked->value && keys_.is_in_snapshot(key)) {
+    throw_concurrent_write("update");
+  }
+  return std::nullopt;
+}
+
+std::optional<LockedRow> RowLocker::lock_scanned_row(const catalog::Table& table,
+                                                     std::string_view key, WaitPolicy policy,
+                                                     RowLockMode mode) {
+  std::optional<LockedRow> row = lock_row(table, key, policy, mode);
+  const bool is_scanned_version =
+      row && !row->is_newer_than_snapshot && !row->is_written_by_statement;
+  if (is_scanned_version || context_.get_write_state().get_write_set().find_write(
+                                key, visibility_.get_view().write_count) != nullptr) {
+    return row;
+  }
+  RowLocation location{std::string(key), visibility_.get_snapshot_lsn()};
+  while (auto next_location =
+             context_.get_primary_state().get_key_update_log().find_next_location(location)) {
+    if (row) {
+      unlock_row(*row);
+    }
+    location = std::move(*next_location);
+    const auto locked = keys_.try_lock_key(location.key, policy == WaitPolicy::kWait, mode);
+    if (!locked) {
+      return handle_unavailable_row(table, policy);
+    }
+    if (locked->value) {
+      row = keys_.make_locked_row(table, *locked);
+      row->is_newer_than_snapshot = true;
+    } else {
+      keys_.release_lock(locked->new_lock);
+      row.reset();
+    }
+  }
+  return row;
+}
+
+void RowLocker::unlock_row(const LockedRow& row) {
+  reveal_row(row);
+  keys_.release_lock(row.new_lock);
+}
+
+// Returns nullopt if no row has the key of `values`.
+std::optional<LockedKey> RowLocker::lock_conflicting_key(const catalog::Table& table,
+                                                         const catalog::Index& index,
+                                                         const RowValues& values) {
+  context_.check_writable("INSERT");
+  context_.get_write_state().spill_if_due();
+  const auto key = make_unique_key(table, index, values, context_.get_options().index_evaluator);
+  if (!key) {
+    return std::nullopt;
+  }
+  const LockedKey locked = keys_.lock_key(*key);
+  if (!locked.value) {
+    return std::nullopt;
+  }
+  if (context_.is_repeatable_read() && locked.lsn > visibility_.get_snapshot_lsn()) {
+    throw_concurrent_write("update");
+  }
+  return locked;
+}
+
+bool RowLocker::has_conflicting_row(const catalog::Table& table, const catalog::Index& index,
+                                    const RowValues& values) {
+  const auto locked = lock_conflicting_key(table, index, values);
+  if (locked) {
+    keys_.release_lock(locked->new_lock);
+  }
+  return locked.has_value();
+}
+
+std::optional<LockedRow> RowLocker::lock_conflicting_row(const catalog::Table& table,
+                                                         const catalog::Index& index,
+                                                         const RowValues& values) {
+  while (const auto entry = lock_conflicting_key(table, index, values)) {
+    if (is_primary_key(index)) {
+      return keys_.make_locked_row(table, *entry);
+    }
+    // Other writers lock a row before its unique keys, so the opposite order could deadlock.
+    keys_.release_lock(entry->new_lock);
+    const LockedKey locked =
+        keys_.lock_key(get_indexed_row_key(table, index, entry->key, *entry->value));
+    if (locked.value) {
+      LockedRow row = keys_.make_locked_row(table, locked);
+      if (make_unique_key(table, index, row.values, context_.get_options().index_evaluator) ==
+          entry->key) {
+        if (context_.is_repeatable_read() && row.is_newer_than_snapshot) {
+          throw_concurrent_write("update");
+        }
+        return row;
+      }
+    }
+    keys_.release_lock(locked.new_lock);
+    runtime::yield_if_due();
+  }
+  return std::nullopt;
+}
+
+}  // namespace walshift::transaction

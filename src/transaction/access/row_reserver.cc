@@ -1,0 +1,94 @@
+#include "transaction/access/row_reserver.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "transaction/keys.h"
+#include "transaction/primary_state.h"
+#include "transaction/reservation_set.h"
+
+namespace walshift::transaction {
+
+// Returns nullopt in the cases that RowLocker handles: the row is absent, or the snapshot's row has
+// moved to another key.
+std::optional<LockedKey> RowReserver::lock_stored_row(std::string_view key) {
+  auto locked = keys_.try_lock_key(key, /*should_wait=*/false, RowLockMode::kReserve);
+  if (!locked && !keys_.is_uncommitted_insert(key)) {
+    locked = keys_.lock_key(key, RowLockMode::kReserve);
+  }
+  if (!locked || !locked->value) {
+    return std::nullopt;
+  }
+  const Lsn snapshot_lsn = visibility_.get_snapshot_lsn();
+  if (locked->lsn > snapshot_lsn &&
+      context_.get_primary_state().get_key_update_log().find_next_location(
+          {std::string(key), snapshot_lsn})) {
+    return std::nullopt;
+  }
+  return locked;
+}
+
+RowReserver::Outcome RowReserver::try_reserve_row(const catalog::TablePtr& table,
+                                                  std::string_view key, Describer describe) {
+  context_.check_writable("UPDATE");
+  WriteState& write_state = context_.get_write_state();
+  write_state.spill_if_due();
+  if (context_.is_repeatable_read() || write_state.get_write_set().find_write(key) != nullptr ||
+      !visibility_.get_committed_catalog()->find_storage_owner(get_storage_id(key))) {
+    return Outcome::kRefused;
+  }
+  ReservationSet& reservations = write_state.get_reservations();
+  if (const ReservationSet::Row* row = reservations.find_row(key);
+      row != nullptr &&
+      row->reservations.back().write_index >= visibility_.get_view().write_count) {
+    return Outcome::kSkipped;
+  }
+  if (!write_state.can_add_reservation()) {
+    return Outcome::kRefused;
+  }
+  publications_.track_publications(*table, catalog::RowOperation::kUpdate);
+  const auto position = reservations.get_rows().try_emplace(std::string(key), table).first;
+  const absl::Cleanup remove_if_refused = [&] { reservations.remove_if_unused(position); };
+  const std::optional<LockedKey> stored = lock_stored_row(key);
+  if (!stored) {
+    return Outcome::kRefused;
+  }
+  const LockedRow newest = keys_.make_locked_row(*table, *stored);
+  Escrow::Reservation reservation;
+  if (!describe(newest.values, reservation.update) ||
+      !write_state.try_charge_reservation(reservation.update, newest.encoded_row.size())) {
+    return Outcome::kRefused;
+  }
+  ReservationSet::Row& row = position->second;
+  reservation.write_index = write_state.get_write_set().get_write_count();
+  row.reservations.push_back(std::move(reservation));
+  const auto included_lsn =
+      LockTable::get_escrow(row.lock).try_grant(row.reservations, newest.values);
+  if (!included_lsn) {
+    row.reservations.pop_back();
+    return Outcome::kRefused;
+  }
+  // On an older version of the row, a later read could show a value that violates the conditions.
+  visibility_.add_dependency(*included_lsn);
+  write_state.get_write_set().add_write(Write::make_reservation_marker());
+  return Outcome::kReserved;
+}
+
+void RowReserver::write_reserved_rows(RowLockMode mode) {
+  WriteState* write_state = context_.find_write_state();
+  if (write_state == nullptr || write_state->find_reservations() == nullptr) {
+    return;
+  }
+  if (mode == RowLockMode::kApply) {
+    // As in PostgreSQL, statement_timeout does not apply to a commit.
+    runtime::Task::get_current().set_statement_deadline(kNoDeadline);
+  }
+  // All commits lock their rows in key order.
+  for (auto& [key, row] : write_state->get_reservations().get_rows()) {
+    if (write_state->get_write_set().find_write(key) == nullptr) {
+      writer_.write_reservations(*row.table, keys_.lock_key(key, mode));
+      row.is_written_at_commit = mode == RowLockMode::kApply;
+    }
+  }
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "transaction/access/key_locker.h"
+#include "transaction/publication_tracker.h"
+#include "transaction/record/commit_record.h"
+
+namespace walshift::transaction {
+
+struct IndexEntry;
+
+// Adds rows with their index entries, and logical messages, to the transaction's write set.
+class RowWriter {
+ public:
+  RowWriter(TransactionContext& context, Visibility& visibility, PublicationTracker& publications,
+            KeyLocker& keys)
+      : context_(context), visibility_(visibility), publications_(publications), keys_(keys) {}
+
+  // These maintain all indexes and throw 23505. The caller checks the other constraints. delete_row
+  // needs a kUpdate lock. update_row needs kNoKeyUpdate, which it upgrades if a key changes.
+  void insert_row(const catalog::Table& table, const RowValues& values);
+  void update_row(const catalog::Table& table, const LockedRow& row, const RowValues& new_values);
+  void delete_row(const catalog::Table& table, const LockedRow& row);
+
+  // Returns the end LSN of a non-transactional message, which commits at once; for a transactional
+  // one, the current end of the WAL. A lean WAL omits messages.
+  Lsn emit_message(const LogicalMessage& message);
+
+  // The other methods are for the parts of Transaction. `type` is kInsert, or kPut for a rewrite.
+  void add_row(const catalog::Table& table, const RowValues& values, EntryType type);
+  // Returns false for a duplicate.
+  bool add_index_entry(const IndexEntry& entry);
+  // Writes one update for each reservation of the row `stored`, and returns the resulting version.
+  // The lock must exclude other writers. Never spills.
+  LockedKey write_reservations(const catalog::Table& table, LockedKey stored);
+
+ private:
+  LockedKey prepare_row_write(const catalog::Table& table, const LockedRow& row);
+  std::string_view write_update(const catalog::Table& table, const LockedKey& old,
+                                const LockedRow& row, const RowValues& new_values);
+  LockedKey allocate_row_id_key(const catalog::Table& table);
+  void remove_index_entry(const IndexEntry& entry);
+
+  TransactionContext& context_;
+  Visibility& visibility_;
+  PublicationTracker& publications_;
+  KeyLocker& keys_;
+};
+
+}  // namespace walshift::transaction

@@ -1,0 +1,124 @@
+#include "transaction/access/schema_writer.h"
+
+#include "transaction/conflict_errors.h"
+#include "transaction/database.h"
+#include "transaction/keys.h"
+#include "transaction/overlay.h"
+#include "transaction/primary_state.h"
+
+namespace walshift::transaction {
+
+void SchemaWriter::prepare_change(std::string_view command) {
+  context_.check_writable(command);
+  reserver_.write_reserved_rows(RowLockMode::kNoKeyUpdate);
+}
+
+Oid SchemaWriter::allocate_oid() {
+  context_.check_writable("a schema change");
+  return static_cast<Oid>(
+      context_.get_primary_state().get_counters().allocate_value(get_oid_sequence()));
+}
+
+void SchemaWriter::change_catalog(std::span<const catalog::Change> changes) {
+  prepare_change("a schema change");
+  std::string encoded;
+  ByteWriter writer(encoded);
+  catalog::encode_changes(changes, context_.get_database().get_cluster_version(), writer);
+  context_.get_write_state().add_keyless_write(EntryType::kCatalogChange, encoded);
+  visibility_.add_catalog_changes(changes);
+}
+
+void SchemaWriter::log_truncation(const Truncation& truncation) {
+  prepare_change("TRUNCATE TABLE");
+  publications_.track_publications();
+  context_.get_write_state().add_keyless_write(EntryType::kTruncate, encode_truncation(truncation));
+}
+
+// Throws 40001 unless the snapshot has the newest version of each row of `table`.
+void SchemaWriter::check_table_unchanged(const catalog::Table& table) {
+  const storage::KeyRange range = make_key_range(table, {});
+  const Database& database = context_.get_database();
+  const SnapshotPtr newest_snapshot = database.get_snapshot();
+  const auto old_rows =
+      create_iterator(database.get_store(), *visibility_.get_view().snapshot, range);
+  const auto new_rows = create_iterator(database.get_store(), *newest_snapshot, range);
+  for (; old_rows->is_valid() || new_rows->is_valid(); old_rows->advance(), new_rows->advance()) {
+    if (!old_rows->is_valid() || !new_rows->is_valid() ||
+        new_rows->get_value().lsn > visibility_.get_snapshot_lsn()) {
+      throw_concurrent_write("update");
+    }
+    runtime::yield_if_due();
+  }
+}
+
+void SchemaWriter::build_index(const catalog::Table& table, const catalog::Index& index) {
+  prepare_change("CREATE INDEX");
+  // Later statements read the new index together with the snapshot's rows.
+  if (visibility_.is_snapshot_fixed()) {
+    check_table_unchanged(table);
+  }
+  const auto scan = reader_.open_latest_scan(table);
+  for (TableRow row; scan->read_row(row);) {
+    context_.get_write_state().spill_if_due();
+    if (!writer_.add_index_entry(make_index_entry(table, index, row.values, row.key,
+                                                  context_.get_options().index_evaluator))) {
+      throw_unique_violation(*visibility_.get_catalog(), context_.get_options().index_evaluator,
+                             table, index, row.values, /*is_index_build=*/true);
+    }
+  }
+}
+
+std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& table,
+                                                        const catalog::Index& index,
+                                                        const std::string& first_key) {
+  context_.get_primary_state().wait_while_backlogged();
+  const auto scan = reader_.open_latest_scan(table, {.first_key = first_key});
+  size_t row_count = 0;
+  for (TableRow row; scan->read_row(row); ++row_count) {
+    // Only the first row waits, so that no writer waits behind this transaction for another one.
+    const bool should_wait = row_count == 0;
+    const bool is_full =
+        row_count == kMaxChunkEntryCount ||
+        context_.get_write_state().get_write_set().get_memory_size() >= 4 * kMaxChunkSize;
+    const auto locked =
+        is_full ? std::nullopt : keys_.try_lock_key(row.key, should_wait, RowLockMode::kShare);
+    if (!locked) {
+      return row.key;
+    }
+    if (!locked->value) {
+      continue;
+    }
+    row.values = keys_.decode_locked_row(table, *locked).values;
+    const IndexEntry entry =
+        make_index_entry(table, index, row.values, row.key, context_.get_options().index_evaluator);
+    if (entry.is_unique()) {
+      const auto locked_entry = keys_.try_lock_key(entry.key, should_wait);
+      if (!locked_entry) {
+        return row.key;
+      }
+      if (locked_entry->value == entry.value) {
+        continue;
+      }
+    }
+    if (!writer_.add_index_entry(entry)) {
+      throw_unique_violation(*visibility_.get_catalog(), context_.get_options().index_evaluator,
+                             table, index, row.values, /*is_index_build=*/true);
+    }
+  }
+  return std::nullopt;
+}
+
+void SchemaWriter::rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,
+                                 const std::function<void(RowValues&)>& convert_row) {
+  prepare_change("ALTER TABLE");
+  const auto scan = reader_.open_latest_scan(old_table);
+  for (TableRow row; scan->read_row(row);) {
+    convert_row(row.values);
+    writer_.add_row(new_table, row.values, EntryType::kPut);
+  }
+  StatementView view = visibility_.get_view();
+  view.write_count = context_.get_write_state().get_write_set().get_write_count();
+  visibility_.restore_view(std::move(view));
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+
+#include "transaction/access/row_reader.h"
+#include "transaction/access/row_reserver.h"
+
+namespace walshift::transaction {
+
+// Catalog changes, index builds and table rewrites. A reservation belongs to the definition under
+// which it was granted, so each change first writes the transaction's reserved rows.
+class SchemaWriter {
+ public:
+  SchemaWriter(TransactionContext& context, Visibility& visibility,
+               PublicationTracker& publications, RowReader& reader, KeyLocker& keys,
+               RowWriter& writer, RowReserver& reserver)
+      : context_(context),
+        visibility_(visibility),
+        publications_(publications),
+        reader_(reader),
+        keys_(keys),
+        writer_(writer),
+        reserver_(reserver) {}
+
+  // Also allocates storage ids and sequence counter ids.
+  Oid allocate_oid();
+
+  // Updates the transaction's catalog. The commit deletes the storage that it no longer references.
+  void change_catalog(std::span<const catalog::Change> changes);
+
+  // Fills the new secondary `index` from `table`, locked in kShare mode or higher. Throws 23505.
+  void build_index(const catalog::Table& table, const catalog::Index& index);
+
+  // Locks some rows of `table`, from the key `first_key` on, and adds them to the invalid `index`.
+  // Returns the key at which to continue, or nullopt after the last row. Throws 23505.
+  std::optional<std::string> backfill_index(const catalog::Table& table,
+                                            const catalog::Index& index,
+                                            const std::string& first_key);
+
+  // Copies each row, changed by `convert_row`, to `new_table`, whose storage ids are all new.
+  // Consumers see no changes. Needs the kAccessExclusive lock. Throws 23505.
+  void rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,
+                     const std::function<void(RowValues&)>& convert_row);
+
+  // Tells consumers of a TRUNCATE. The caller empties the tables, by assigning new storage ids.
+  void log_truncation(const Truncation& truncation);
+
+ private:
+  void prepare_change(std::string_view command);
+  void check_table_unchanged(const catalog::Table& table);
+
+  TransactionContext& context_;
+  Visibility& visibility_;
+  PublicationTracker& publications_;
+  RowReader& reader_;
+  KeyLocker& keys_;
+  RowWriter& writer_;
+  RowReserver& reserver_;
+};
+
+}  // namespace walshift::transaction

@@ -1,0 +1,66 @@
+#include "transaction/context.h"
+
+#include "transaction/database.h"
+#include "transaction/primary_state.h"
+
+namespace walshift::transaction {
+
+TransactionContext::TransactionContext(Database& database, const TransactionOptions& options)
+    : database_(database), options_(options) {}
+
+TransactionContext::~TransactionContext() { end_xid(); }
+
+void TransactionContext::check_writable(std::string_view command) const {
+  if (options_.term == 0 || options_.is_read_only) {
+    throw Error(sql_state::kReadOnlySqlTransaction, "cannot execute {} in a read-only transaction",
+                command);
+  }
+  if (options_.is_serializable) [[unlikely]] {
+    throw_unsupported(fmt::format("{} at isolation level SERIALIZABLE", command));
+  }
+}
+
+TimePoint TransactionContext::get_lock_deadline() const {
+  return lock_timeout_ == Duration::zero() ? kNoDeadline : make_deadline(lock_timeout_);
+}
+
+const std::shared_ptr<PrimaryState>& TransactionContext::share_primary_state() {
+  if (primary_state_ == nullptr) {
+    primary_state_ = database_.find_primary_state(options_.term);
+    if (primary_state_ == nullptr) {
+      throw_term_ended(options_.term);
+    }
+  }
+  return primary_state_;
+}
+
+WriteState& TransactionContext::create_write_state() {
+  PrimaryState& state = get_primary_state();
+  write_state_ = std::make_unique<WriteState>(
+      state.get_lock_table(), state.get_spilled_locks(), state.get_spill_directory(),
+      options_.is_waiting_for_lock,
+      options_.lock_owner ? options_.lock_owner : std::make_shared<LockOwner>());
+  return *write_state_;
+}
+
+std::unique_ptr<WriteState> TransactionContext::take_write_state() {
+  return std::move(write_state_);
+}
+
+Xid TransactionContext::get_xid() {
+  if (options_.term == 0) {
+    throw Error(sql_state::kReadOnlySqlTransaction,
+                "cannot assign transaction IDs during recovery");
+  }
+  if (!has_xid()) {
+    xid_ = get_primary_state().get_counters().allocate_xid();
+  }
+  return xid_;
+}
+
+Lsn TransactionContext::end_xid() {
+  return has_xid() ? primary_state_->get_counters().log_xid_end(std::exchange(xid_, 0))
+                   : kInvalidLsn;
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string_view>
+
+#include "common/clock.h"
+#include "common/identifiers.h"
+
+namespace walshift::transaction {
+
+class Database;
+class IndexEvaluator;
+struct LockOwner;
+class PrimaryState;
+class WriteState;
+
+enum class IsolationLevel { kReadCommitted, kRepeatableRead };
+
+struct TransactionOptions {
+  // The node's writable term. With 0, as on a standby, writes throw 25006 and reads take no locks.
+  Term term = 0;
+  IsolationLevel isolation_level = IsolationLevel::kReadCommitted;
+  bool is_read_only = false;  // Writes throw 25006.
+  // If not null, is true during each lock wait. Must outlive the transaction.
+  std::atomic<bool>* is_waiting_for_lock = nullptr;
+  // From the session's AdvisoryLocks, if it has any. One transaction at a time may use it.
+  std::shared_ptr<LockOwner> lock_owner;
+  // Needed to write a table that has an index with expressions. Must outlive the transaction.
+  IndexEvaluator* index_evaluator = nullptr;
+  // For work that no client asked for and that changes no row. Its single-record commits have the
+  // xid 0, for which consumers get nothing.
+  bool is_maintenance = false;
+  // While no writer is SERIALIZABLE, PostgreSQL too runs such a reader exactly as REPEATABLE READ.
+  bool is_serializable = false;  // Writes throw 0A000.
+};
+
+// The options of one transaction, and the resources that its parts create on first use.
+class TransactionContext {
+ public:
+  TransactionContext(Database& database, const TransactionOptions& options);
+  ~TransactionContext();
+
+  Database& get_database() const { return database_; }
+  TransactionOptions& get_options() { return options_; }
+  const TransactionOptions& get_options() const { return options_; }
+  bool is_repeatable_read() const {
+    return options_.isolation_level == IsolationLevel::kRepeatableRead;
+  }
+
+  // Throws 25006, naming `command`, on a standby or in a read-only transaction.
+  void check_writable(std::string_view command) const;
+
+  // A lock wait longer than `timeout` throws 55P03. Zero disables the limit.
+  void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
+  TimePoint get_lock_deadline() const;
+
+  // These throw 40001 if the term ended before the transaction first used it.
+  const std::shared_ptr<PrimaryState>& share_primary_state();
+  PrimaryState& get_primary_state() { return *share_primary_state(); }
+  WriteState& get_write_state() {
+    return write_state_ != nullptr ? *write_state_ : create_write_state();
+  }
+
+  // Returns null if the transaction has no lock and no write.
+  WriteState* find_write_state() const { return write_state_.get(); }
+  std::unique_ptr<WriteState> take_write_state();
+
+  // Assigns the xid on the first call.
+  Xid get_xid();
+  bool has_xid() const { return xid_ != 0; }
+  // Call it once a commit record has the xid. Otherwise end_xid, which does not wait, logs its end
+  // and returns the end of that record, or kInvalidLsn. See apply/xid_tracker.h.
+  void reset_xid() { xid_ = 0; }
+  Lsn end_xid();
+
+ private:
+  WriteState& create_write_state();
+
+  Database& database_;
+  TransactionOptions options_;
+  Duration lock_timeout_{};
+  Xid xid_ = 0;
+  std::shared_ptr<PrimaryState> primary_state_;
+  std::unique_ptr<WriteState> write_state_;
+};
+
+}  // namespace walshift::transaction

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "common/identifiers.h"
+#include "runtime/task.h"
+#include "transaction/lock_mode.h"
+
+namespace walshift::transaction {
+
+struct LockEntry;
+struct LockRequest;
+
+// One session, as a node of the wait-for graph.
+struct LockOwner {
+  std::atomic<int32_t> process_id = 0;  // Set by the session. The others belong to LockTable.
+  std::atomic<const LockRequest*> waiting_request = nullptr;
+  std::shared_ptr<runtime::Task> waiting_task;
+  TimePoint wait_start_time;
+  std::atomic<bool>* is_waiting = nullptr;
+
+  // These belong to FastPathLocks.
+  struct FastPathLock {
+    Oid oid;
+    LockRequest* request;
+  };
+  AdaptiveMutex fast_path_mutex;
+  uint64_t fast_path_id GUARDED_BY(fast_path_mutex) = 0;  // Only the owner writes it.
+  absl::InlinedVector<FastPathLock, 4> fast_path_locks GUARDED_BY(fast_path_mutex);
+};
+
+// The caller sets `owner` and `mode`, and keeps the address stable until it releases the lock.
+struct LockRequest {
+  LockOwner* owner = nullptr;
+  LockMode mode = LockMode::kExclusive;
+  std::atomic<bool> is_granted = false;
+  uint32_t granted_index = 0;
+  uint32_t own_conflict_count = 0;  // The owner's locks of the key that conflict with `mode`.
+  uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
+  LockEntry* entry = nullptr;
+};
+
+}  // namespace walshift::transaction

@@ -1,0 +1,75 @@
+#include "transaction/publication_tracker.h"
+
+#include "transaction/database.h"
+#include "transaction/primary_state.h"
+#include "transaction/record/first_publications.h"
+
+namespace walshift::transaction {
+namespace {
+
+std::string encode_publications(const catalog::Catalog& catalog, FormatVersion version) {
+  std::vector<catalog::Change> changes;
+  for (const auto& [oid, publication] : catalog.get_publications()) {
+    changes.push_back({oid, publication});
+  }
+  std::string encoded;
+  ByteWriter writer(encoded);
+  catalog::encode_changes(changes, version, writer);
+  return encoded;
+}
+
+}  // namespace
+
+// As in PostgreSQL, the newest publications apply at every isolation level.
+void PublicationTracker::track_publications() {
+  const Database& database = context_.get_database();
+  const uint64_t id = database.get_publications_id();
+  if (id == state_.last_id) {
+    return;
+  }
+  state_.last_id = id;
+  if (state_.first_id == 0) {
+    state_.first_id = id;
+    // A standby can finish a slot's creation before this node has applied it.
+    state_.first_write_lsn = database.get_commit_lsn();
+    const catalog::CatalogPtr& committed = visibility_.get_committed_catalog();
+    if (committed != nullptr && id == committed->get_publications_id()) {
+      visibility_.retain_catalog();
+    } else {
+      state_.first_catalog = database.get_catalog();
+    }
+  } else if (const auto version = database.get_cluster_version(); version >= kFormatVersion2) {
+    context_.get_write_state().add_keyless_write(
+        EntryType::kLaterPublications,
+        encode_publications(*visibility_.get_newest_catalog(), version));
+  } else {
+    state_.has_omitted_entry = true;
+  }
+}
+
+void PublicationTracker::track_publications(const catalog::Table& table,
+                                            catalog::RowOperation operation) {
+  track_publications();
+  // The statement's plan has checked only the publications of the snapshot.
+  if (state_.last_id != visibility_.get_committed_catalog()->get_publications_id()) {
+    catalog::check_replica_identity(*visibility_.get_newest_catalog(), table, operation);
+  }
+}
+
+void PublicationTracker::encode_first_entry(std::string& payload) const {
+  const PublicationEvents& events = context_.get_primary_state().get_publication_events();
+  if (!events.needs_recording(state_.first_id) || state_.has_omitted_entry) {
+    return;
+  }
+  if (const auto version = context_.get_database().get_cluster_version();
+      version >= kFormatVersion2) {
+    const catalog::Catalog& first =
+        state_.first_catalog ? *state_.first_catalog : visibility_.get_retained_catalog();
+    const std::string value =
+        encode_first_publications({state_.first_write_lsn, events.has_later_slot(state_.first_id),
+                                   encode_publications(first, version)});
+    encode_entry({.type = EntryType::kFirstPublications, .value = value}, payload);
+  }
+}
+
+}  // namespace walshift::transaction

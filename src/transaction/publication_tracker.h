@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+
+#include "transaction/visibility.h"
+
+namespace walshift::transaction {
+
+// Records the publications under which rows were written, if they change before the commit.
+class PublicationTracker {
+ public:
+  PublicationTracker(TransactionContext& context, Visibility& visibility)
+      : context_(context), visibility_(visibility) {}
+
+  // A write calls one of these before it adds its entries.
+  void track_publications();
+  void track_publications(const catalog::Table& table, catalog::RowOperation operation);
+
+  // Appends the kFirstPublications entry to a rich commit record that needs one.
+  void encode_first_entry(std::string& payload) const;
+
+  // Call it after a rollback to a savepoint, which can remove a kLaterPublications entry.
+  void invalidate_last_entry() {
+    if (state_.last_id != state_.first_id) {
+      state_.last_id = 0;
+    }
+  }
+  void reset() { state_ = {}; }
+
+ private:
+  TransactionContext& context_;
+  Visibility& visibility_;
+
+  // The committed publications at the first and at the last change of a row.
+  struct {
+    uint64_t first_id = 0;
+    uint64_t last_id = 0;
+    Lsn first_write_lsn = kInvalidLsn;
+    catalog::CatalogPtr first_catalog;  // Null if the retained catalog has `first_id`.
+    bool has_omitted_entry = false;     // The cluster version did not permit kLaterPublications.
+  } state_;
+};
+
+}  // namespace walshift::transaction

@@ -1,0 +1,37 @@
+#include "transaction/term_log.h"
+
+namespace walshift::transaction {
+
+void throw_term_ended(Term term) {
+  throw Error(sql_state::kSerializationFailure,
+              "the transaction was rolled back because this node's term {} as primary has ended",
+              term)
+      .with_hint("Retry the transaction on the current primary.");
+}
+
+std::optional<Lsn> TermLog::append_record(wal::RecordType type, std::string_view payload,
+                                          wal::AppendCondition condition) {
+  const wal::AppendResult result = wal_.append(type, payload, term_, condition);
+  if (result.status == wal::AppendStatus::kWrongTerm) {
+    throw_term_ended(term_);
+  }
+  if (result.status != wal::AppendStatus::kAppended) {
+    return std::nullopt;
+  }
+  return result.end_lsn;
+}
+
+void TermLog::wait_until_visible(Lsn end_lsn, runtime::Interrupts interrupts) const {
+  resolved_watermark_.wait_for(end_lsn, kNoDeadline, interrupts);
+  if (end_lsn > term_end_lsn_) {
+    throw_term_ended(term_);
+  }
+}
+
+void TermLog::wait_while_backlogged() const {
+  while (store_.is_backlogged()) {
+    runtime::sleep_for(kBacklogRetryInterval);
+  }
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+
+#include "runtime/wait.h"
+#include "storage/store.h"
+#include "wal/wal.h"
+
+namespace walshift::transaction {
+
+// How long bulk work pauses while the store is backlogged.
+inline constexpr Duration kBacklogRetryInterval = 10ms;
+
+// Appends the records of one term of a primary, and reports their outcome. Thread-safe.
+class TermLog {
+ public:
+  TermLog(Term term, wal::Wal& wal, const storage::Store& store)
+      : term_(term), wal_(wal), store_(store) {}
+
+  Term get_term() const { return term_; }
+  wal::Wal& get_wal() { return wal_; }
+
+  // Returns the end LSN, or nullopt if the barrier or `condition` rejects it. Throws 40001 if the
+  // term has ended.
+  std::optional<Lsn> append_record(wal::RecordType type, std::string_view payload,
+                                   wal::AppendCondition condition = {});
+
+  // Waits until the appended record is committed and published. Throws 40001 if it never will be.
+  void wait_until_visible(Lsn end_lsn,
+                          runtime::Interrupts interrupts = runtime::Interrupts::kAll) const;
+
+  // Bulk writers call this, so that the store never has to delay other commits.
+  void wait_while_backlogged() const;
+
+ protected:
+  // The records up to the watermark are published or, beyond the term's end, lost.
+  runtime::Watermark& get_resolved_watermark() { return resolved_watermark_; }
+  void set_term_end(Lsn end_lsn) { term_end_lsn_ = end_lsn; }
+
+ private:
+  const Term term_;
+  wal::Wal& wal_;
+  const storage::Store& store_;
+  runtime::Watermark resolved_watermark_;
+  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
+};
+
+// Throws 40001.
+[[noreturn]] void throw_term_ended(Term term);
+
+}  // namespace walshift::transaction

@@ -1,0 +1,140 @@
+#include "transaction/visibility.h"
+
+#include "transaction/database.h"
+#include "transaction/primary_state.h"
+
+namespace walshift::transaction {
+
+void Visibility::import_snapshot(SnapshotPtr snapshot) {
+  if (has_run_query_) {
+    throw Error(sql_state::kActiveSqlTransaction,
+                "SET TRANSACTION SNAPSHOT must be called before any query");
+  }
+  if (!context_.is_repeatable_read()) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
+                "REPEATABLE READ");
+  }
+  set_snapshot(std::move(snapshot));
+  has_run_query_ = true;
+  is_snapshot_fixed_ = true;
+}
+
+std::string Visibility::export_snapshot() {
+  return exported_snapshots_.emplace_back(database_.export_snapshot(prepare_read().snapshot))->name;
+}
+
+void Visibility::set_snapshot(SnapshotPtr snapshot) {
+  if (snapshot->catalog != committed_catalog_) {
+    if (should_retain_catalog_ && retained_catalog_ == nullptr) {
+      retained_catalog_ = committed_catalog_;
+    }
+    committed_catalog_ = snapshot->catalog;
+    catalog_ = nullptr;
+  }
+  view_.snapshot = std::move(snapshot);
+}
+
+void Visibility::begin_statement(bool is_query) {
+  is_snapshot_fixed_ = context_.is_repeatable_read() && has_run_query_;
+  view_.dependency_lsn = dependency_lsn_;
+  if (!is_snapshot_fixed_) {
+    if (context_.get_options().term != 0) {
+      view_.dependency_lsn = std::max(dependency_lsn_, database_.get_commit_lsn());
+    }
+    if (is_query && context_.is_repeatable_read()) {
+      database_.get_applied_watermark().wait_for(view_.dependency_lsn);
+    }
+    // prepare_read and restore_view change the snapshot without the catalog.
+    if (!database_.is_newest_snapshot(view_.snapshot) ||
+        view_.snapshot->catalog != committed_catalog_) {
+      set_snapshot(database_.get_snapshot());
+    }
+  }
+  has_run_query_ |= is_query;
+  WriteState* write_state = context_.find_write_state();
+  view_.write_count = write_state == nullptr ? 0 : write_state->get_write_set().get_write_count();
+}
+
+const catalog::CatalogPtr& Visibility::get_catalog() {
+  if (view_.snapshot == nullptr) {
+    set_snapshot(database_.get_snapshot());
+  }
+  if (catalog_changes_.empty()) {
+    return committed_catalog_;
+  }
+  if (catalog_ == nullptr) {
+    catalog_ = committed_catalog_->apply_changes(catalog_changes_);
+  }
+  return catalog_;
+}
+
+catalog::CatalogPtr Visibility::get_newest_catalog() {
+  const catalog::CatalogPtr& snapshot_catalog = get_catalog();
+  if (!is_catalog_outdated()) {
+    return snapshot_catalog;
+  }
+  const catalog::CatalogPtr newest = database_.get_catalog();
+  return catalog_changes_.empty() ? newest : newest->apply_changes(catalog_changes_);
+}
+
+bool Visibility::is_catalog_outdated() const {
+  return committed_catalog_->get_version() != database_.get_catalog_version();
+}
+
+void Visibility::add_catalog_changes(std::span<const catalog::Change> changes) {
+  catalog_ = get_catalog()->apply_changes(changes);
+  catalog_changes_.insert(catalog_changes_.end(), changes.begin(), changes.end());
+}
+
+// Until its first use, the snapshot of REPEATABLE READ can still advance past a lock wait. Later
+// uses change nothing, so the workers of a parallel scan may read at the same time.
+const Snapshot& Visibility::use_snapshot() {
+  if (view_.snapshot == nullptr) {
+    begin_statement();
+  }
+  if (!has_run_query_ || is_snapshot_fixed_ != context_.is_repeatable_read()) {
+    has_run_query_ = true;
+    is_snapshot_fixed_ = context_.is_repeatable_read();
+  }
+  return *view_.snapshot;
+}
+
+const StatementView& Visibility::prepare_read() {
+  if (use_snapshot().lsn < view_.dependency_lsn && !is_snapshot_fixed_) {
+    context_.get_primary_state().wait_until_visible(view_.dependency_lsn);
+    view_.snapshot = database_.get_snapshot();
+  }
+  return view_;
+}
+
+void Visibility::wait_for_dependencies() {
+  if (dependency_lsn_ != kInvalidLsn) {
+    context_.get_primary_state().wait_until_visible(dependency_lsn_);
+  }
+}
+
+void Visibility::wait_for_revealed_commits() {
+  if (revealed_lsn_ != kInvalidLsn) {
+    context_.get_primary_state().wait_until_visible(revealed_lsn_);
+  }
+}
+
+void Visibility::rollback_to_savepoint(const Savepoint& savepoint) {
+  view_.write_count = std::min(view_.write_count, savepoint.write_count);
+  if (catalog_changes_.size() > savepoint.catalog_change_count) {
+    catalog_changes_.resize(savepoint.catalog_change_count);
+    catalog_ = nullptr;
+  }
+}
+
+void Visibility::end_transaction() {
+  view_ = {};
+  exported_snapshots_.clear();
+  catalog_changes_.clear();
+  catalog_ = nullptr;
+  should_retain_catalog_ = false;
+  retained_catalog_ = nullptr;
+}
+
+}  // namespace walshift::transaction

@@ -1,0 +1,459 @@
+"""Walshift subscribes to PostgreSQL, and to another Walshift."""
+
+import shutil
+
+import psycopg
+import pytest
+
+from bench.migration import add_password, wait_for_subscriber
+from harness.cluster import Cluster
+from harness.system import run_command, wait_until
+from tests.integration.slot_support import hold_injection_point
+
+LARGE_TEXT = "(SELECT string_agg(md5(i::text), '') FROM generate_series(1, 1000) AS i)"
+
+
+class Link:
+    """A publisher with the publication `changes`, and a subscriber with the subscription `feed`."""
+
+    def __init__(self, publisher, subscriber):
+        self.publisher, self.subscriber = publisher, subscriber
+        self.connection_literal = f"$${publisher.dsn}$$"
+
+    def execute_on_both(self, statement):
+        for server in self.publisher, self.subscriber:
+            server.execute(statement)
+
+    def subscribe(self, tables="ALL TABLES", options="enabled"):
+        self.publisher.execute(f"CREATE PUBLICATION changes FOR {tables}")
+        self.subscriber.execute(f"CREATE SUBSCRIPTION feed CONNECTION {self.connection_literal} "
+                                f"PUBLICATION changes WITH ({options})")
+
+    def alter_subscription(self, *actions):
+        for action in actions:
+            self.subscriber.execute(f"ALTER SUBSCRIPTION feed {action}")
+
+    def read_applied_rows(self, query="TABLE items ORDER BY 1"):
+        wait_for_subscriber(self.publisher, self.subscriber, 60)
+        return self.subscriber.execute(query)
+
+    def assert_equal_rows(self, query="TABLE items ORDER BY 1"):
+        assert self.read_applied_rows(query) == self.publisher.execute(query)
+
+    def wait_for_error(self, text):
+        return wait_until(lambda: self.subscriber.execute(
+            "SELECT error, failed_lsn FROM walshift_subscriptions WHERE strpos(error, %s) > 0",
+            [text]), f"the error {text}")[0]
+
+    def has_problem(self):
+        return any(problem["code"] == "subscription_stopped"
+                   for problem in self.subscriber.get_status()["problems"])
+
+    def wait_for_idle_slots(self):
+        wait_until(lambda: not self.publisher.execute(
+            "SELECT FROM pg_replication_slots WHERE active"), "idle slots")
+
+
+def generate_link(publisher, subscriber):
+    link = Link(publisher, subscriber)
+    link.execute_on_both("CREATE TABLE items (id int PRIMARY KEY, body text)")
+    yield link
+    for (name,) in subscriber.execute("SELECT subname FROM pg_subscription"):
+        subscriber.execute(f"DROP SUBSCRIPTION {name}")
+    link.execute_on_both("DROP PUBLICATION IF EXISTS changes, others; "
+                         "DROP TABLE IF EXISTS items, details; DROP TYPE IF EXISTS color")
+    wait_until(lambda: not publisher.execute("TABLE pg_replication_slots"), "no slot")
+    wait_until(lambda: not link.has_problem(), "no problem")
+
+
+@pytest.fixture(scope="module")
+def walshift(start_shared_cluster):
+    return start_shared_cluster(1).nodes[0]
+
+
+@pytest.fixture(params=["postgres", "walshift"])
+def link(request, shared_node):
+    yield from generate_link(request.getfixturevalue(request.param), shared_node)
+
+
+@pytest.fixture
+def postgres_link(postgres, shared_node):
+    yield from generate_link(postgres, shared_node)
+
+
+def test_values_keep_their_meaning_in_copy_and_stream(link):
+    link.execute_on_both("""
+        CREATE TYPE color AS ENUM ('red', 'green');
+        CREATE TABLE details (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY, "Odd ""name" text,
+            amount numeric(9, 2), ratio float8, bytes bytea, due timestamptz, period interval,
+            document jsonb, tags text[], colors color[])""")
+    insert = r"""INSERT INTO details VALUES (DEFAULT, E'a\tb\n\\N ü', 1.5, 0.1::float8 + 0.2,
+        '\x00ff', now(), '-1 day 2 hours', '{"a": [1]}', '{"x y",NULL}', '{green}');
+        INSERT INTO details DEFAULT VALUES"""
+    link.publisher.execute(insert)
+    link.subscribe()
+    link.assert_equal_rows("TABLE details ORDER BY 1")
+    link.publisher.execute(f"{insert}; UPDATE details SET amount = id")
+    link.assert_equal_rows("TABLE details ORDER BY 1")
+
+
+def test_copy_keeps_a_byte_order_mark_in_its_first_value(link):
+    link.execute_on_both("CREATE TABLE details (body text)")
+    link.publisher.execute(r"INSERT INTO details VALUES (E'\uFEFFa'), (''), (E'\uFEFF')")
+    link.subscribe()
+    link.assert_equal_rows("SELECT body FROM details ORDER BY length(body)")
+
+
+@pytest.mark.parametrize("identity", ["DEFAULT", "FULL", "USING INDEX details_code_key"])
+def test_updates_keep_large_values_and_change_keys(link, identity):
+    link.execute_on_both("CREATE TABLE details (id int PRIMARY KEY, code text NOT NULL UNIQUE, "
+                         "revision int, body text)")
+    link.publisher.execute(f"ALTER TABLE details REPLICA IDENTITY {identity}; INSERT INTO details "
+                           f"SELECT n, n, 0, {LARGE_TEXT} FROM generate_series(1, 3) AS n")
+    link.subscribe()
+    link.assert_equal_rows("TABLE details ORDER BY 1")
+    link.publisher.execute(f"""
+        INSERT INTO details VALUES (4, '4', 0, {LARGE_TEXT});
+        UPDATE details SET revision = 1;
+        UPDATE details SET id = -id, code = code || 'x' WHERE id > 1;
+        UPDATE details SET revision = 2;
+        DELETE FROM details WHERE id = -3""")
+    link.assert_equal_rows("TABLE details ORDER BY 1")
+
+
+@pytest.mark.parametrize("has_index", [False, True])
+def test_full_identity_changes_one_of_equal_rows(link, has_index):
+    link.execute_on_both("CREATE TABLE details (id int, amount numeric, document json)")
+    if has_index:
+        link.subscriber.execute("CREATE INDEX ON details (id)")
+    link.publisher.execute("""
+        ALTER TABLE details REPLICA IDENTITY FULL;
+        CREATE SEQUENCE counter OWNED BY details.id;
+        INSERT INTO details VALUES (NULL, 1, '{}'), (NULL, 1, '{}'), (NULL, 1, '{}'),
+            (2, 1.0, NULL), (2, 1.00, NULL)""")
+    link.subscribe()
+    query = "SELECT id, amount::text, document::text FROM details ORDER BY 1, 2"
+    link.assert_equal_rows(query)
+    link.publisher.execute("""
+        UPDATE details SET id = 7 WHERE nextval('counter') = 1;
+        DELETE FROM details WHERE amount::text = '1.00' OR nextval('counter') = 7""")
+    link.assert_equal_rows(query)
+
+
+def test_column_list_and_row_filter_with_other_local_columns(link):
+    link.publisher.execute("""
+        CREATE TABLE details (id int PRIMARY KEY, secret text, amount int);
+        INSERT INTO details VALUES (1, 's', 1), (11, 's', 2), (12, 's', 3)""")
+    link.subscriber.execute("CREATE TABLE details (note text DEFAULT 'new', amount numeric(5, 1), "
+                            "id bigint PRIMARY KEY)")
+    link.subscribe("TABLE details (id, amount) WHERE (id > 10)")
+    query = "SELECT id, amount::text, note FROM details ORDER BY 1"
+    assert link.read_applied_rows(query) == [(11, "2.0", "new"), (12, "3.0", "new")]
+    link.subscriber.execute("UPDATE details SET note = 'seen'")
+    link.publisher.execute("UPDATE details SET amount = amount + 1, "
+                           "id = CASE id WHEN 1 THEN 21 WHEN 11 THEN 2 ELSE id END")
+    assert link.read_applied_rows(query) == [(12, "4.0", "seen"), (21, "2.0", "new")]
+
+
+def test_foreign_keys_are_not_checked_and_truncation_applies(link):
+    link.execute_on_both("CREATE TABLE details (id int PRIMARY KEY, "
+                         "item_id int REFERENCES items ON DELETE CASCADE)")
+    link.publisher.execute("INSERT INTO items SELECT generate_series(1, 3); "
+                           "INSERT INTO details SELECT id, id FROM items")
+    link.subscribe()
+    query = "SELECT id, 0 FROM items UNION ALL TABLE details ORDER BY 1, 2"
+    link.assert_equal_rows(query)
+    link.publisher.execute("DELETE FROM items WHERE id = 1")
+    link.assert_equal_rows(query)
+    link.publisher.execute("INSERT INTO items VALUES (4); TRUNCATE items CASCADE; "
+                           "INSERT INTO items VALUES (2); UPDATE items SET id = 5")
+    assert link.read_applied_rows(query) == [(5, 0)]
+    assert link.subscriber.execute("SELECT apply_error_count, sync_error_count, "
+                                   "confl_delete_missing FROM pg_stat_subscription_stats") == [
+        (0, 0, 0)]
+
+
+def test_conflict_stops_before_its_transaction_until_repaired_or_skipped(link):
+    link.subscribe()
+    link.assert_equal_rows()
+    link.alter_subscription("DISABLE")
+    link.subscriber.execute("INSERT INTO items VALUES (3, 'local')")
+    for values in "(1)", "(2), (3)", "(4)":
+        link.publisher.execute(f"INSERT INTO items VALUES {values}")
+    link.alter_subscription("ENABLE")
+    error, failed_lsn = link.wait_for_error("23505")
+    assert all(text in error for text in ["(id)=(3)", "public.items", failed_lsn])
+    assert link.subscriber.execute("SELECT id FROM items ORDER BY 1") == [(1,), (3,)]
+    wait_until(link.has_problem, "the problem")
+    link.alter_subscription(f"SKIP (lsn = '{failed_lsn}')")
+    assert link.read_applied_rows() == [(1, None), (3, "local"), (4, None)]
+    assert link.subscriber.fetch_value("SELECT subskiplsn FROM pg_subscription") == "0/0"
+
+    link.publisher.execute("UPDATE items SET body = 'new'")
+    link.wait_for_error("the row to update does not exist; Replica identity (id)=(2)")
+    link.subscriber.execute("INSERT INTO items VALUES (2)")
+    link.assert_equal_rows()
+    wait_until(lambda: not link.has_problem(), "no problem")
+
+
+def test_disable_on_error_and_a_new_column(link):
+    link.subscribe(options="disable_on_error")
+    link.assert_equal_rows()
+    link.publisher.execute("ALTER TABLE items ADD size int; INSERT INTO items VALUES (1, '', 2)")
+    wait_until(lambda: not link.subscriber.fetch_value("SELECT subenabled FROM pg_subscription"))
+    link.wait_for_error('missing replicated column "size"')
+    wait_until(link.has_problem, "the problem")
+    link.subscriber.execute("ALTER TABLE items ADD size int")
+    link.alter_subscription("ENABLE")
+    link.assert_equal_rows()
+
+
+def test_copy_checks_constraints_and_leaves_no_rows_after_a_failure(link):
+    link.publisher.execute("INSERT INTO items SELECT generate_series(1, 10)")
+    link.subscriber.execute("ALTER TABLE items ADD CONSTRAINT small CHECK (id < 10)")
+    link.subscribe()
+    assert "copy of table public.items" in link.wait_for_error("23514")[0]
+    assert link.subscriber.execute("TABLE items") == []
+    link.subscriber.execute("ALTER TABLE items DROP CONSTRAINT small")
+    link.assert_equal_rows()
+
+
+def test_publication_changes_add_and_remove_tables(link):
+    link.execute_on_both("CREATE TABLE details (id int PRIMARY KEY)")
+    link.publisher.execute("CREATE PUBLICATION others; INSERT INTO details VALUES (1)")
+    link.subscribe("TABLE items")
+    link.alter_subscription("ADD PUBLICATION others")
+    link.publisher.execute("ALTER PUBLICATION others ADD TABLE details")
+    link.publisher.execute("INSERT INTO details VALUES (2)")
+    assert link.read_applied_rows("TABLE details") == []
+    link.alter_subscription("REFRESH PUBLICATION", "DROP PUBLICATION changes")
+    link.publisher.execute("INSERT INTO details VALUES (3); INSERT INTO items VALUES (1)")
+    link.assert_equal_rows("TABLE details ORDER BY 1")
+    link.alter_subscription("SET PUBLICATION changes WITH (copy_data = false)",
+                            f"CONNECTION {link.connection_literal}", "OWNER TO postgres",
+                            "SET (binary, streaming = off)", "RENAME TO renamed")
+    link.publisher.execute("INSERT INTO items VALUES (2)")
+    assert link.read_applied_rows() == [(2, None)]
+    assert link.subscriber.execute(
+        "SELECT subname, subslotname, subpublications, subbinary, srrelid::regclass::text "
+        "FROM pg_subscription, pg_subscription_rel") == [
+            ("renamed", "feed", ["changes"], True, "items")]
+
+
+def test_slots_see_applied_changes_unless_they_ask_for_local_ones(postgres_link):
+    link = postgres_link
+    link.publisher.execute("INSERT INTO items VALUES (1)")
+    with link.subscriber.connect() as connection:
+        def read_ids(is_local_only):
+            return [int(text) for (text,) in connection.execute(
+                r"SELECT substring(data FROM ':(\d+)') FROM pg_logical_slot_peek_changes('audit', "
+                f"NULL, NULL, 'only-local', '{is_local_only}') WHERE data ~ '^table'")]
+
+        connection.execute(
+            "SELECT pg_create_logical_replication_slot('audit', 'test_decoding', true)")
+        link.subscribe()
+        link.assert_equal_rows()
+        link.publisher.execute("INSERT INTO items VALUES (2)")
+        link.assert_equal_rows()
+        link.subscriber.execute("INSERT INTO items VALUES (3)")
+        assert (read_ids(False), read_ids(True)) == ([1, 2, 3], [3])
+
+
+def test_origin_none_prevents_a_loop(start_cluster):
+    first, second = (start_cluster(1).nodes[0] for _ in range(2))
+    links = Link(first, second), Link(second, first)
+    links[0].execute_on_both("CREATE TABLE items (id int)")
+    for link in links:
+        link.subscribe(options="origin = none, copy_data = false")
+    for index, link in enumerate(links):
+        link.publisher.execute(f"INSERT INTO items VALUES ({index})")
+    for link in 2 * links:
+        assert link.read_applied_rows() == [(0,), (1,)]
+
+
+def test_partitioned_and_generated_columns_of_postgresql(postgres_link):
+    link = postgres_link
+    link.publisher.execute("""
+        CREATE TABLE details (id int, twice int GENERATED ALWAYS AS (2 * id) STORED)
+            PARTITION BY LIST (id);
+        CREATE TABLE all_details PARTITION OF details DEFAULT;
+        CREATE PUBLICATION others FOR TABLE all_details;
+        INSERT INTO details VALUES (1)""")
+    link.subscriber.execute(
+        "CREATE TABLE details (id int, twice int GENERATED ALWAYS AS (2 * id) STORED)")
+    link.subscribe("TABLE details WITH (publish_via_partition_root)")
+    link.alter_subscription("ADD PUBLICATION others")
+    assert link.read_applied_rows("TABLE details") == [(1, 2)]
+    link.publisher.execute("ALTER TABLE details ADD PRIMARY KEY (id)")
+    link.publisher.execute("INSERT INTO details VALUES (2); UPDATE details SET id = 5 WHERE id = 1")
+    link.assert_equal_rows("TABLE details ORDER BY 1")
+
+
+def test_subscriber_computes_its_generated_columns(link):
+    link.execute_on_both("ALTER TABLE items ADD size int GENERATED ALWAYS AS (length(body)) STORED")
+    link.publisher.execute("INSERT INTO items VALUES (1, 'a'), (2, 'bb')")
+    link.subscribe()
+    link.assert_equal_rows()
+    link.publisher.execute("INSERT INTO items VALUES (3, ''); UPDATE items SET body = 'four'")
+    link.assert_equal_rows()
+
+
+def test_advanced_slot_or_another_publisher_stops_the_subscription(postgres_link, walshift):
+    link = postgres_link
+    link.subscribe()
+    link.assert_equal_rows()
+    link.alter_subscription(f"CONNECTION $${walshift.dsn}$$")
+    link.wait_for_error("the publisher has system identifier")
+    link.wait_for_idle_slots()
+    link.publisher.execute("INSERT INTO items VALUES (1)")
+    link.publisher.execute("SELECT pg_replication_slot_advance('feed', pg_current_wal_lsn())")
+    link.alter_subscription(f"CONNECTION {link.connection_literal}")
+    link.wait_for_error('slot "feed" has advanced')
+
+
+def test_only_superusers_manage_subscriptions_and_see_their_secrets(postgres_link):
+    link = postgres_link
+    link.subscriber.execute("""
+        CREATE ROLE clerk; CREATE SEQUENCE private_counter; ALTER TABLE items OWNER TO clerk;
+        ALTER TABLE items ADD number bigint DEFAULT nextval('private_counter')""")
+    link.publisher.execute("INSERT INTO items VALUES (1)")
+    link.subscribe()
+    link.wait_for_error("permission denied for sequence")
+    with link.subscriber.connect() as connection:
+        connection.execute(f"ALTER SUBSCRIPTION feed CONNECTION {link.connection_literal}")
+        assert link.subscriber.fetch_value(
+            "SELECT query FROM pg_stat_activity WHERE pid = %s",
+            [connection.info.backend_pid]) == "ALTER SUBSCRIPTION <redacted>"
+        connection.execute("SET ROLE clerk")
+        query = "SELECT subconninfo, error FROM pg_subscription, walshift_subscriptions"
+        wait_until(lambda: list(connection.execute(query)) == [(None, "<insufficient privilege>")])
+        for statement in ["CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = 0)",
+                          "ALTER SUBSCRIPTION feed RENAME TO other", "DROP SUBSCRIPTION feed"]:
+            with pytest.raises(psycopg.errors.InsufficientPrivilege):
+                connection.execute(statement)
+
+
+def test_invalid_statements_change_nothing(postgres_link, base_port):
+    link = postgres_link
+    link.subscribe("TABLE items")
+    link.publisher.execute("CREATE TABLE details (); CREATE PUBLICATION others FOR TABLE details")
+    create = f"CREATE SUBSCRIPTION other CONNECTION {link.connection_literal} PUBLICATION"
+    alter = "ALTER SUBSCRIPTION feed"
+    expected_rows = link.subscriber.execute("TABLE pg_subscription")
+    for statement, expected_state in [
+            (f"{create} missing", "42704"), (f"{create} others", "42P01"),
+            (f"{create} changes, changes", "42710"), (f"BEGIN; {create} changes", "25001"),
+            (f"{create} changes WITH (unknown)", "42601"),
+            (f"{create} changes WITH (two_phase)", "0A000"),
+            (f"{create} changes WITH (connect = false, enabled)", "42601"),
+            (f"{create} changes WITH (slot_name = NONE)", "42601"),
+            (f"{create} changes WITH (slot_name = 'a\"b')", "42602"),
+            (f"{create} changes WITH (slot_name = feed)", "08006"),
+            ("CREATE SUBSCRIPTION other CONNECTION 'malformed' PUBLICATION changes", "42601"),
+            (f"CREATE SUBSCRIPTION other CONNECTION 'host=127.0.0.1 port={base_port}' "
+             "PUBLICATION changes", "08006"),
+            (f"{alter} SET (slot_name = NONE)", "55000"), (f"{alter} SET (origin = x)", "22023"),
+            (f"{alter} SKIP (lsn = '0/1')", "22023"), (f"{alter} SKIP (lsn = 'x')", "22P02"),
+            (f"{alter} DROP PUBLICATION changes", "42P17"), (f"{alter} RENAME TO feed", "42710"),
+            (f"{alter} RENAME TO other; {alter} DISABLE", "42704"),
+            ("BEGIN; DROP SUBSCRIPTION feed", "25001"), ("DROP SUBSCRIPTION other", "42704"),
+            (f"BEGIN READ ONLY; {alter} DISABLE", "25006")]:
+        with pytest.raises(psycopg.Error) as error:
+            link.subscriber.execute(statement)
+        assert error.value.sqlstate == expected_state, statement
+    link.subscriber.execute("DROP SUBSCRIPTION IF EXISTS other")
+    assert link.subscriber.execute("TABLE pg_subscription") == expected_rows
+
+
+def test_restored_backup_leaves_the_slot_alone(postgres_link, walshift_binary, tmp_path, base_port):
+    link = postgres_link
+    link.subscribe()
+    link.assert_equal_rows()
+    run_command(walshift_binary, "backup", "create", "--dsn", link.subscriber.dsn,
+                "--output-directory", tmp_path / "backup")
+    link.alter_subscription("DISABLE")
+    link.publisher.execute("INSERT INTO items VALUES (1)")
+    run_command(walshift_binary, "backup", "restore", "--backup-directory", tmp_path / "backup",
+                "--data-directory", tmp_path / "data", "--base-port", base_port, "--nodes", 1)
+    with Cluster(walshift_binary, tmp_path / "data", base_port, 1) as restored:
+        node = restored.get_primary()
+        assert node.execute("SELECT subenabled, subslotname FROM pg_subscription") == [
+            (False, None)]
+        node.execute("DROP SUBSCRIPTION feed")
+    link.alter_subscription("ENABLE")
+    assert link.read_applied_rows() == [(1, None)]
+
+
+def test_publisher_failover_loses_and_repeats_nothing(cluster, node):
+    link = Link(add_password(cluster.make_primary_endpoint(), cluster.nodes[0].password), node)
+    link.execute_on_both("CREATE TABLE items (id int)")
+    link.subscribe()
+    link.assert_equal_rows()
+    with hold_injection_point(node, "subscription_before_confirmation") as wait_for_hits:
+        link.publisher.execute("INSERT INTO items VALUES (1)")
+        wait_for_hits()
+        link.publisher.execute("INSERT INTO items SELECT generate_series(2, 200000)")
+        cluster.get_primary().kill()
+    cluster.get_primary().execute("INSERT INTO items VALUES (0)")
+    link.assert_equal_rows("SELECT count(*), sum(id) FROM items")
+
+
+@pytest.mark.parametrize("point", [
+    "chunked_commit_before_commit", "subscription_before_confirmation"])
+def test_large_transaction_applies_once_after_a_crash(postgres_link, point):
+    link = postgres_link
+    link.execute_on_both("CREATE TABLE details (id int, body text)")
+    link.subscribe()
+    link.assert_equal_rows()
+    link.alter_subscription("DISABLE")
+    link.publisher.execute("INSERT INTO details SELECT generate_series(1, 60000), repeat('x', 200)")
+    with link.subscriber.connect(autocommit=False) as blocker:
+        blocker.execute("LOCK TABLE details")
+        link.alter_subscription("ENABLE")
+        wait_until(lambda: link.subscriber.execute("SELECT FROM pg_locks WHERE NOT granted"))
+        with hold_injection_point(link.subscriber, point) as wait_for_hits:
+            blocker.commit()
+            wait_for_hits()
+            link.subscriber.kill()
+    link.subscriber.start()
+    link.assert_equal_rows("SELECT count(*), sum(id) FROM details")
+
+
+def test_batches_of_a_backlog_build_on_each_other(postgres_link):
+    link = postgres_link
+    link.execute_on_both("CREATE TABLE details (id int, body text); CREATE INDEX ON details (id);"
+                         "ALTER TABLE details REPLICA IDENTITY FULL")
+    link.publisher.execute("INSERT INTO items VALUES (0); INSERT INTO details VALUES (0)")
+    link.subscribe()
+    link.assert_equal_rows()
+    link.alter_subscription("DISABLE")
+    link.publisher.execute("""DO $$ BEGIN FOR i IN 1..3000 LOOP
+        UPDATE items SET id = i, body = repeat(md5(i::text), 100);
+        UPDATE details SET id = i;
+        IF i % 700 = 0 THEN TRUNCATE details; INSERT INTO details VALUES (i); END IF;
+        COMMIT; END LOOP; END $$""")
+    link.wait_for_idle_slots()
+    link.alter_subscription("ENABLE")
+    link.assert_equal_rows("TABLE items UNION ALL TABLE details")
+    assert not link.subscriber.fetch_value(
+        "SELECT apply_error_count FROM pg_stat_subscription_stats")
+
+
+def test_forced_primary_continues_only_with_a_new_slot_name(postgres_link, cluster):
+    link = Link(postgres_link.publisher, primary := cluster.get_primary())
+    primary.execute("CREATE TABLE items (id int, body text)")
+    link.subscribe()
+    link.assert_equal_rows()
+    cluster.kill(standbys := cluster.get_standbys())
+    wait_until(lambda: primary.get_status()["role"] != "primary", "the end of the lease")
+    link.publisher.execute("INSERT INTO items VALUES (1)")
+    cluster.run_command("force-primary", "--to", primary.name, "--accept-data-loss")
+    primary.pid = primary.get_status()["pid"]
+    for standby in standbys:
+        shutil.rmtree(standby.directory)
+    cluster.start()
+    assert cluster.get_primary() is primary
+    assert primary.execute("SELECT subenabled, subslotname FROM pg_subscription") == [(False, None)]
+    link.alter_subscription("SET (slot_name = feed)", "ENABLE")
+    assert link.read_applied_rows() == [(1, None)]
+    primary.execute("DROP SUBSCRIPTION feed")
