@@ -16,7 +16,6 @@ struct Point {
   uint64_t hit_count = 0;
 };
 
-<<<<<<< HEAD
 using PointMap = std::map<std::string, Point, std::less<>>;
 
 PointMap make_initial_points() {
@@ -24,15 +23,8 @@ PointMap make_initial_points() {
   return name != nullptr ? PointMap{{name, {.action = Action::kHold}}} : PointMap();
 }
 
-std::mutex points_mutex;
-PointMap points = make_initial_points();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-std::mutex points_mutex;
-std::map<std::string, Point, std::less<>> points;
-=======
 Mutex points_mutex;
-std::map<std::string, Point, std::less<>> points GUARDED_BY(points_mutex);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+PointMap points GUARDED_BY(points_mutex) = make_initial_points();
 
 }  // namespace
 

@@ -27,26 +27,12 @@ struct ThreadGroup {
 
 void run_in_group(ThreadGroup* group, std::function<void()> function) {
   const auto outcome = std::make_shared<std::optional<std::exception_ptr>>();
-<<<<<<< HEAD
-  std::unique_lock lock(computations->mutex);
-  computations->ended.wait_until(lock,
-                                 [] { return computations->running_count < get_core_count(); });
-  start_thread([outcome, function = std::move(function)] {
-    set_thread_name("computation");
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::unique_lock lock(computations->mutex);
-  computations->ended.wait_until(lock,
-                                 [] { return computations->running_count < get_core_count(); });
-  std::thread([outcome, function = std::move(function)] {
-    set_thread_name("computation");
-=======
   UniqueLock lock(group->mutex);
   group->ended.wait_until(lock, [&]() REQUIRES(group->mutex) {
     return group->running_count < group->max_running_count;
   });
-  std::thread([group, outcome, function = std::move(function)] {
+  start_thread([group, outcome, function = std::move(function)] {
     set_thread_name(group->thread_name);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     const SignalStack signal_stack;
     std::exception_ptr exception;
     try {

@@ -6,13 +6,13 @@ namespace walshift::runtime {
 
 HandshakeQueue::Entry::Entry(HandshakeQueue& queue, std::string host)
     : queue_(queue), host_(std::move(host)) {
-  const std::lock_guard guard(queue_.mutex_);
+  const LockGuard guard(queue_.mutex_);
   std::list<Entry*>& entries = queue_.entries_[host_];
   position_ = entries.insert(entries.end(), this);
 }
 
 void HandshakeQueue::Entry::end_handshake() {
-  const std::lock_guard guard(queue_.mutex_);
+  const LockGuard guard(queue_.mutex_);
   remove_unlocked();
 }
 
@@ -27,7 +27,7 @@ void HandshakeQueue::Entry::remove_unlocked() {
 }
 
 bool HandshakeQueue::interrupt_oldest(const std::string& new_host, Duration min_duration) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   if (entries_.empty()) {
     return false;
   }
@@ -42,6 +42,7 @@ bool HandshakeQueue::interrupt_oldest(const std::string& new_host, Duration min_
       get_monotonic_time() < entry.start_time_ + min_duration) {
     return false;
   }
+  assume_held(entry.queue_.mutex_);
   entry.remove_unlocked();
   entry.task_.interrupt(Error(sql_state::kConnectionFailure,
                               "canceling the oldest handshake because too many are in progress")

@@ -2,9 +2,9 @@
 
 #include <list>
 #include <map>
-#include <mutex>
 #include <string>
 
+#include "common/mutex.h"
 #include "runtime/task.h"
 
 namespace walshift::runtime {
@@ -27,7 +27,7 @@ class HandshakeQueue {
    private:
     friend class HandshakeQueue;
 
-    void remove_unlocked();
+    void remove_unlocked() REQUIRES(queue_.mutex_);
 
     HandshakeQueue& queue_;
     const std::string host_;
@@ -41,8 +41,8 @@ class HandshakeQueue {
   bool interrupt_oldest(const std::string& new_host, Duration min_duration = {});
 
  private:
-  std::mutex mutex_;
-  std::map<std::string, std::list<Entry*>> entries_;  // No list is empty.
+  Mutex mutex_;
+  std::map<std::string, std::list<Entry*>> entries_ GUARDED_BY(mutex_);  // No list is empty.
 };
 
 }  // namespace walshift::runtime

@@ -1,5 +1,6 @@
 #include "runtime/interruptible_job.h"
 
+#include "common/mutex.h"
 #include "runtime/background_job.h"
 #include "runtime/wait.h"
 
@@ -10,14 +11,14 @@ void run_interruptible(const std::function<void()>& function) {
     function();
     return;
   }
-  std::mutex mutex;
+  Mutex mutex;
   WaitQueue ended;
   Task* worker = nullptr;  // Set while `function` runs.
   bool is_interrupted = false;
   bool is_done = false;
   std::exception_ptr exception;
   const BackgroundJob job([&] {
-    std::unique_lock lock(mutex);
+    UniqueLock lock(mutex);
     if (is_interrupted) {
       return;
     }
@@ -33,7 +34,7 @@ void run_interruptible(const std::function<void()>& function) {
     is_done = true;
     ended.notify_all();
   });
-  std::unique_lock lock(mutex);
+  UniqueLock lock(mutex);
   try {
     ended.wait_until(lock, [&] { return is_done; });
   } catch (const Error&) {

@@ -61,16 +61,8 @@ class IoPool {
 
   // Returns null if the thread must exit.
   std::function<void()> wait_for_job(const std::shared_ptr<Task>& task) {
-<<<<<<< HEAD
     TimePoint deadline = make_deadline(kIdleTimeout);
-    std::unique_lock lock(mutex_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    const TimePoint deadline = make_deadline(kIdleTimeout);
-    std::unique_lock lock(mutex_);
-=======
-    const TimePoint deadline = make_deadline(kIdleTimeout);
     UniqueLock lock(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     while (jobs_.empty()) {
       if (get_monotonic_time() >= deadline) {
         if (running_count_ > 1) {
@@ -93,20 +85,10 @@ class IoPool {
 
   // No system call runs under it: one wakeup at a time would limit the rate of disk reads.
   AdaptiveMutex mutex_;
-<<<<<<< HEAD
-  std::deque<std::function<void()>> jobs_;
-  std::vector<std::shared_ptr<Task>> idle_tasks_;
-  size_t thread_count_ = 0;
-  std::atomic<size_t> running_count_ = 0;  // Without the threads whose start may still fail.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::deque<std::function<void()>> jobs_;
-  std::vector<std::shared_ptr<Task>> idle_tasks_;
-  size_t thread_count_ = 0;
-=======
   std::deque<std::function<void()>> jobs_ GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<Task>> idle_tasks_ GUARDED_BY(mutex_);
   size_t thread_count_ GUARDED_BY(mutex_) = 0;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  std::atomic<size_t> running_count_ = 0;  // Without the threads whose start may still fail.
 };
 
 IoPool& get_pool() {
@@ -150,74 +132,32 @@ struct BackgroundJob::State {
     } catch (...) {
       exception = std::current_exception();
     }
-    const std::lock_guard lock(mutex);
+    const LockGuard lock(mutex);
     is_done = true;
     done.notify_all();
   }
 
   void wait_until_done() {
-<<<<<<< HEAD
     // The waiter may occupy the pool's only thread, if a limit on threads prevents another.
     if (!Task::get_current().is_coroutine()) {
       run_once();
     }
-    std::unique_lock lock(mutex);
-    done.wait_until(lock, [this] { return is_done; }, kNoDeadline, Interrupts::kNone);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    std::unique_lock lock(mutex);
-    done.wait_until(lock, [this] { return is_done; }, kNoDeadline, Interrupts::kNone);
-=======
     UniqueLock lock(mutex);
     done.wait_until(
         lock, [this]() REQUIRES(mutex) { return is_done; }, kNoDeadline, Interrupts::kNone);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
-<<<<<<< HEAD
   std::function<void()> function;
   std::atomic<bool> is_started = false;
-  std::mutex mutex;
-  WaitQueue done;
-  bool is_done = false;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::mutex mutex;
-  WaitQueue done;
-  bool is_done = false;
-=======
   Mutex mutex;
   WaitQueue done GUARDED_BY(mutex);
   bool is_done GUARDED_BY(mutex) = false;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::exception_ptr exception;
 };
 
 BackgroundJob::BackgroundJob(std::function<void()> function) : state_(std::make_shared<State>()) {
-<<<<<<< HEAD
   state_->function = std::move(function);
   get_pool().submit([state = state_] { state->run_once(); });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  get_pool().submit([state = state_, function = std::move(function)] {
-    try {
-      function();
-    } catch (...) {
-      state->exception = std::current_exception();
-    }
-    const std::lock_guard lock(state->mutex);
-    state->is_done = true;
-    state->done.notify_all();
-  });
-=======
-  get_pool().submit([state = state_, function = std::move(function)] {
-    try {
-      function();
-    } catch (...) {
-      state->exception = std::current_exception();
-    }
-    const LockGuard lock(state->mutex);
-    state->is_done = true;
-    state->done.notify_all();
-  });
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 BackgroundJob::~BackgroundJob() { state_->wait_until_done(); }

@@ -62,20 +62,10 @@ class MemoryPool {
   const char* const purpose_;
   const size_t copy_count_;
   const Duration stall_timeout_;
-<<<<<<< HEAD
-  mutable std::mutex mutex_;
-  Lane small_lane_;
-  Lane large_lane_;
-  Lane lock_holder_lane_;  // Has no waiters of its own.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  mutable std::mutex mutex_;
-  Lane small_lane_;
-  Lane large_lane_;
-=======
   mutable Mutex mutex_;
   Lane small_lane_ GUARDED_BY(mutex_);
   Lane large_lane_ GUARDED_BY(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  Lane lock_holder_lane_ GUARDED_BY(mutex_);  // Has no waiters of its own.
 };
 
 }  // namespace walshift::runtime

@@ -108,38 +108,6 @@ class Scheduler {
   const std::string thread_name_;
   Poller poller_;
 
-<<<<<<< HEAD
-  AdaptiveMutex mutex_;
-  std::deque<std::function<void()>> urgent_jobs_;
-  std::deque<std::function<void()>> jobs_;
-  std::multimap<TimePoint, Timer*> timers_;
-  PollState poll_state_ = PollState::kNone;
-  TimePoint poll_deadline_;  // Of the blocked poll.
-  TimePoint last_poll_time_;
-  std::vector<std::thread> threads_;
-  std::vector<Sleeper*> sleepers_;  // The last one has the warmest cache.
-  Sleeper* watchdog_ = nullptr;
-  bool is_watchdog_starting_ = false;
-  TimePoint thread_retry_time_;  // After a failed start of a thread.
-  uint64_t started_job_count_ = 0;
-  size_t max_thread_count_ = 1;
-  bool is_stopping_ = false;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  AdaptiveMutex mutex_;
-  std::deque<std::function<void()>> urgent_jobs_;
-  std::deque<std::function<void()>> jobs_;
-  std::multimap<TimePoint, Timer*> timers_;
-  PollState poll_state_ = PollState::kNone;
-  TimePoint poll_deadline_;  // Of the blocked poll.
-  TimePoint last_poll_time_;
-  std::vector<std::thread> threads_;
-  std::vector<Sleeper*> sleepers_;  // The last one has the warmest cache.
-  Sleeper* watchdog_ = nullptr;
-  bool is_watchdog_starting_ = false;
-  uint64_t started_job_count_ = 0;
-  size_t max_thread_count_ = 1;
-  bool is_stopping_ = false;
-=======
   // When a batch must pause for a poll, or the minimum for an urgent job. Written under mutex_.
   alignas(kCacheLineSize) std::atomic<TimePoint> batch_deadline_;
 
@@ -150,6 +118,7 @@ class Scheduler {
   TimePoint poll_deadline_ GUARDED_BY(mutex_);  // Of the blocked poll.
   TimePoint last_poll_time_ GUARDED_BY(mutex_);
   TimePoint next_stall_check_time_ GUARDED_BY(mutex_);
+  TimePoint thread_retry_time_ GUARDED_BY(mutex_);  // After a failed start of a thread.
   Sleeper* watchdog_ GUARDED_BY(mutex_) = nullptr;
   uint64_t started_job_count_ GUARDED_BY(mutex_) = 0;
   size_t max_thread_count_ GUARDED_BY(mutex_) = 1;
@@ -176,7 +145,6 @@ class JobSubmission {
 
   std::shared_ptr<Scheduler> scheduler_;
   absl::InlinedVector<Scheduler::ReadyJob, 32> jobs_;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::runtime

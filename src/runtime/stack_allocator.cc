@@ -3,15 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-<<<<<<< HEAD
-#include <mutex>
 #include <new>
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include <boost/context/protected_fixedsize_stack.hpp>
-#include <mutex>
-=======
-#include <boost/context/protected_fixedsize_stack.hpp>
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include <set>
 #include <thread>
 #include <vector>
@@ -49,16 +41,8 @@ class StackPool {
     if (const LockGuard lock(mutex_); !free_stacks_.empty()) {
       return pop_stack_unlocked();
     }
-<<<<<<< HEAD
     const Stack stack = map_stack();
-    const std::lock_guard lock(mutex_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    const Stack stack = allocator_.allocate();
-    const std::lock_guard lock(mutex_);
-=======
-    const Stack stack = allocator_.allocate();
     const LockGuard lock(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     stack_ends_.insert(static_cast<char*>(stack.sp));
     return stack;
   }
@@ -107,24 +91,10 @@ class StackPool {
     is_unmapping_ = false;
   }
 
-<<<<<<< HEAD
-  std::mutex mutex_;
-  std::vector<Stack> free_stacks_;
-  std::set<char*> stack_ends_;
-  bool is_unmapping_ = false;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  boost::context::protected_fixedsize_stack allocator_{EventLoop::kStackSize};
-  std::mutex mutex_;
-  std::vector<Stack> free_stacks_;
-  std::set<char*> stack_ends_;
-  bool is_unmapping_ = false;
-=======
-  boost::context::protected_fixedsize_stack allocator_{EventLoop::kStackSize};
   Mutex mutex_;
   std::vector<Stack> free_stacks_ GUARDED_BY(mutex_);
   std::set<char*> stack_ends_ GUARDED_BY(mutex_);
   bool is_unmapping_ GUARDED_BY(mutex_) = false;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 StackPool& get_pool() {
