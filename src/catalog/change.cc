@@ -46,14 +46,14 @@ static auto get_fields(Extension& object) {
 
 static auto get_fields(Schema& object) {
   return std::tie(object.oid, object.name, codec::kSinceVersion2, object.has_unicode_rules,
-                  object.extensions);
+                  codec::kSinceVersion4, object.extensions);
 }
 
 static auto get_fields(Column& object) {
   return std::tie(object.name, object.number, object.type.oid, object.type.typmod,
                   object.is_not_null, object.is_dropped, object.identity, object.default_expression,
-                  codec::kSinceVersion2, object.collation, object.is_reservable,
-                  object.generation_expression, object.generation_columns);
+                  codec::kSinceVersion2, object.collation, codec::kSinceVersion4,
+                  object.is_reservable, object.generation_expression, object.generation_columns);
 }
 
 static auto get_fields(Index& object) {
@@ -124,7 +124,7 @@ static auto get_fields(PublicationTable& object) {
 
 static auto get_fields(Publication& object) {
   return std::tie(object.oid, object.name, object.has_all_tables, object.is_via_partition_root,
-                  object.actions, object.schema_oids, object.tables, codec::kSinceVersion2,
+                  object.actions, object.schema_oids, object.tables, codec::kSinceVersion4,
                   object.has_generated_columns);
 }
 
@@ -139,7 +139,7 @@ static auto get_fields(DefaultGrants& object) {
 static auto get_fields(Role& object) {
   return std::tie(object.oid, object.name, object.is_superuser, object.can_login,
                   object.can_replicate, object.inherits, object.password_verifier,
-                  object.parent_oids, codec::kSinceVersion2, object.settings,
+                  object.parent_oids, codec::kSinceVersion4, object.settings,
                   object.default_grants);
 }
 

@@ -33,15 +33,14 @@ void share_equal_tables(std::vector<Change>& changes, const Catalog& later_catal
 History::History() { reset_entries(kInvalidLsn, Catalog::create_initial()); }
 
 void History::reset_entries(Lsn end_lsn, CatalogPtr catalog) {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   end_lsns_ = {end_lsn};
   catalogs_ = {{end_lsn, catalog}};
   owned_catalogs_ = {{end_lsn, std::move(catalog)}};
 }
 
 void History::add_catalog(Lsn end_lsn, CatalogPtr catalog) {
-<<<<<<< HEAD
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (end_lsn > end_lsns_.back()) {
     end_lsns_.push_back(end_lsn);
   }
@@ -50,7 +49,7 @@ void History::add_catalog(Lsn end_lsn, CatalogPtr catalog) {
 }
 
 void History::release_catalogs() {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (owned_catalogs_.size() > kRecentCatalogCount + 1) {
     owned_catalogs_.erase(std::next(owned_catalogs_.begin()),
                           std::prev(owned_catalogs_.end(), kRecentCatalogCount));
@@ -60,26 +59,18 @@ void History::release_catalogs() {
 
 void History::remove_expired_catalogs_unlocked() const {
   std::erase_if(catalogs_, [](const auto& entry) { return entry.second.expired(); });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard lock(mutex_);
-  catalogs_[end_lsn] = std::move(catalog);
-=======
-  const LockGuard lock(mutex_);
-  catalogs_[end_lsn] = std::move(catalog);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 CatalogPtr History::get_catalog_at(Lsn lsn) const { return get_entry_at(lsn).second; }
 
-<<<<<<< HEAD
 Lsn History::get_oldest_lsn() const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   return end_lsns_.front();
 }
 
 std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
   while (true) {
-    std::unique_lock lock(mutex_);
+    UniqueLock lock(mutex_);
     if (lsn < end_lsns_.front()) {
       throw Error(sql_state::kObjectNotInPrerequisiteState,
                   "schema history for LSN {} was removed: it starts at {}", format_lsn(lsn),
@@ -124,7 +115,7 @@ CatalogPtr History::rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end
       catalog = catalog->apply_changes(decoded_changes);
     }
   }
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (rebuilt_catalogs_.size() == kRecentCatalogCount) {
     rebuilt_catalogs_.pop_front();
   }
@@ -136,44 +127,15 @@ CatalogPtr History::rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end
 void History::prepare_discard(Lsn lsn) const {
   if (lsn >= get_oldest_lsn()) {
     get_entry_at(lsn);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
-  const std::lock_guard lock(mutex_);
-  const auto successor = catalogs_.upper_bound(lsn);
-  if (successor == catalogs_.begin()) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "schema history for LSN {} was removed: it starts at {}", format_lsn(lsn),
-                format_lsn(successor->first));
-=======
-std::pair<Lsn, CatalogPtr> History::get_entry_at(Lsn lsn) const {
-  const LockGuard lock(mutex_);
-  const auto successor = catalogs_.upper_bound(lsn);
-  if (successor == catalogs_.begin()) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "schema history for LSN {} was removed: it starts at {}", format_lsn(lsn),
-                format_lsn(successor->first));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 }
 
 void History::discard_before(Lsn lsn) {
-<<<<<<< HEAD
   if (lsn < get_oldest_lsn()) {
     return;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard lock(mutex_);
-  const auto successor = catalogs_.upper_bound(lsn);
-  if (successor != catalogs_.begin()) {
-    catalogs_.erase(catalogs_.begin(), std::prev(successor));
-=======
-  const LockGuard lock(mutex_);
-  const auto successor = catalogs_.upper_bound(lsn);
-  if (successor != catalogs_.begin()) {
-    catalogs_.erase(catalogs_.begin(), std::prev(successor));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   const auto [end_lsn, catalog] = get_entry_at(lsn);
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   end_lsns_.erase(end_lsns_.begin(), std::ranges::lower_bound(end_lsns_, end_lsn));
   owned_catalogs_.erase(owned_catalogs_.begin(), owned_catalogs_.lower_bound(end_lsn));
   catalogs_.erase(catalogs_.begin(), catalogs_.lower_bound(end_lsn));
@@ -193,17 +155,7 @@ std::string History::encode(Lsn lsn, FormatVersion format_version) const {
 void History::restore(std::string_view encoded) {
   ByteReader reader(encoded);
   const Lsn end_lsn = reader.read_varint();
-<<<<<<< HEAD
   reset_entries(end_lsn, Catalog::decode_objects(reader));
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const CatalogPtr catalog = Catalog::decode_objects(reader);
-  const std::lock_guard lock(mutex_);
-  catalogs_ = {{end_lsn, catalog}};
-=======
-  const CatalogPtr catalog = Catalog::decode_objects(reader);
-  const LockGuard lock(mutex_);
-  catalogs_ = {{end_lsn, catalog}};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace walshift::catalog

@@ -3,13 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
-<<<<<<< HEAD
-#include <mutex>
 #include <optional>
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include <mutex>
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include <string>
 #include <string_view>
 
@@ -61,22 +55,15 @@ class History {
   CatalogPtr rebuild_catalog(CatalogPtr catalog, std::span<const Lsn> end_lsns,
                              const Catalog& later_catalog) const;
   void reset_entries(Lsn end_lsn, CatalogPtr catalog);
-  void remove_expired_catalogs_unlocked() const;
+  void remove_expired_catalogs_unlocked() const REQUIRES(mutex_);
 
-<<<<<<< HEAD
   ChangeReader read_changes_;
-  mutable std::mutex mutex_;
-  std::deque<Lsn> end_lsns_;                                      // Of all entries, ascending.
-  std::map<Lsn, CatalogPtr> owned_catalogs_;                      // Always includes the oldest.
-  mutable std::deque<CatalogPtr> rebuilt_catalogs_;               // The latest few.
-  mutable std::map<Lsn, std::weak_ptr<const Catalog>> catalogs_;  // All that are in memory.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  mutable std::mutex mutex_;
-  std::map<Lsn, CatalogPtr> catalogs_;
-=======
   mutable Mutex mutex_;
-  std::map<Lsn, CatalogPtr> catalogs_ GUARDED_BY(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  std::deque<Lsn> end_lsns_ GUARDED_BY(mutex_);                  // Of all entries, ascending.
+  std::map<Lsn, CatalogPtr> owned_catalogs_ GUARDED_BY(mutex_);  // Always includes the oldest.
+  mutable std::deque<CatalogPtr> rebuilt_catalogs_ GUARDED_BY(mutex_);  // The latest few.
+  // All that are in memory.
+  mutable std::map<Lsn, std::weak_ptr<const Catalog>> catalogs_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::catalog

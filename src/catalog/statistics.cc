@@ -70,7 +70,7 @@ std::string encode_statistics(const TableStatistics& statistics) {
     encoded.columns.push_back(
         {column, encode_values(column.common_values), encode_values(column.histogram_bounds)});
   }
-  return codec::encode(encoded, kFormatVersion2);
+  return codec::encode(encoded, kFormatVersion4);
 }
 
 TableStatistics decode_statistics(std::string_view bytes) {

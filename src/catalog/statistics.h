@@ -41,7 +41,7 @@ struct TableStatistics {
 
 using StatisticsPtr = std::shared_ptr<const TableStatistics>;
 
-// The encoding exists from format version 2. decode_statistics throws XX001 for malformed input.
+// The encoding exists from format version 4. decode_statistics throws XX001 for malformed input.
 std::string encode_statistics(const TableStatistics& statistics);
 TableStatistics decode_statistics(std::string_view bytes);
 

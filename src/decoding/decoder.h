@@ -57,25 +57,11 @@ struct DecoderEnvironment {
   // Required if a publication has a row filter; see sql/executor/row_filter.h.
   std::function<RowFilter(const catalog::Catalog&, const catalog::Table&, std::string_view)>
       compile_row_filter;
-<<<<<<< HEAD
-  const wal::Wal* wal = nullptr;  // Required for chunked transactions.
-  // These select the publications of a transaction during which they changed.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const wal::Wal* wal = nullptr;  // Required for chunked transactions.
-  // Otherwise the publications of each commit apply to its whole transaction: writers do not learn
-  // of the slot's creation, so what they record could omit rows that the slot's snapshot lacks.
-=======
   const wal::Wal* wal = nullptr;          // Required for chunked transactions.
   const storage::Store* store = nullptr;  // Required for external values.
   // These select the publications for a transaction that was open while they changed.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   bool is_cluster_slot = true;
-<<<<<<< HEAD
   Lsn slot_start_lsn = kInvalidLsn;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  Lsn slot_creation_lsn = kInvalidLsn;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   // These bound the decoder's memory.
   wal::ReadLimiter* read_limiter = nullptr;
   transaction::SpillDirectory* spill_directory = nullptr;

@@ -31,12 +31,7 @@ struct StreamState {
   bool is_dry_run = false;     // Only the errors of publication filters matter.
   bool is_local_only = false;  // Omits the changes that subscriptions have applied.
   catalog::CatalogPtr catalog;
-<<<<<<< HEAD
   // If set, its publications apply to the current transaction in addition to those of `catalog`.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  // If not null, its publications apply in addition to those of `catalog`.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   catalog::CatalogPtr commit_catalog;
   transaction::CommitHeader commit;
   Lsn change_lsn = kInvalidLsn;  // Distinct for each change.

@@ -8,12 +8,8 @@
 #include <vector>
 
 #include "common/file.h"
-<<<<<<< HEAD
-#include "node/disk_space.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "common/mutex.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+#include "node/disk_space.h"
 #include "node/local_slot_file.h"
 #include "node/slot_event_log.h"
 #include "replication/replicator.h"
@@ -305,37 +301,21 @@ class SlotService final : private slot::Environment {
   bool wait_for_primary(TimePoint deadline);
   void wait_for_remote_creations(TimePoint deadline);
   void run_maintenance();
-<<<<<<< HEAD
-  void apply_slot_record_unlocked(const wal::Record& record);
+  void apply_slot_record_unlocked(const wal::Record& record) REQUIRES(mutex_);
   slot::Limits compute_limits(const DiskSpace& space);
   Lsn compute_disk_limit(const DiskSpace& space, Lsn applied_lsn) const;
   void discard_backlog_wal(const DiskSpace& space);
-  bool are_sessions_lost_unlocked(const replication::PeerStatus& peer) const;
+  bool are_sessions_lost_unlocked(const replication::PeerStatus& peer) const REQUIRES(mutex_);
   bool has_primary(const replication::Leadership& leadership) const;
   bool is_isolated() const;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void apply_slot_record_unlocked(const wal::Record& record);
-  slot::Limits compute_limits();
-=======
-  void apply_slot_record_unlocked(const wal::Record& record) REQUIRES(mutex_);
-  slot::Limits compute_limits();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   Duration update_available_duration(const replication::Leadership& leadership);
   bool has_standby_with_slot_wal() const;
   bool can_restore_slot_wal() const;
   bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);
-<<<<<<< HEAD
-  void remove_unused_counters_unlocked();
-  void expire_reader_holds_unlocked(bool is_disk_short);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void remove_unused_counters_unlocked();
-  void expire_reader_holds_unlocked();
-=======
   void remove_unused_counters_unlocked() REQUIRES(mutex_);
-  void expire_reader_holds_unlocked() REQUIRES(mutex_);
+  void expire_reader_holds_unlocked(bool is_disk_short) REQUIRES(mutex_);
   void release_values_unlocked() REQUIRES(mutex_);
   Lsn find_overdue_value_lsn();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void save_local_slots();
 
   const SlotServiceOptions options_;

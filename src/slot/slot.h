@@ -76,7 +76,6 @@ struct Slot {
   bool is_release_pending = false;
   // If set, the slot has advanced by itself over the slot records from here to confirmed_lsn.
   Lsn skip_start_lsn = kInvalidLsn;
-  Lsn creation_lsn = kInvalidLsn;  // The first confirmed_lsn; for a copy, that of its source.
 
   // Both are kInvalidLsn for a slot from before cluster version 3.
   Lsn create_record_lsn = kInvalidLsn;  // Its end. Distinguishes cluster slots of one name.
@@ -97,13 +96,7 @@ struct Slot {
     return std::tie(name, plugin, scope, state, is_temporary, owner, holder, activation_lsn,
                     restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since,
                     codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn,
-<<<<<<< HEAD
                     codec::kSinceVersion3, create_record_lsn, start_lsn, was_acquired);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-                    codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn);
-=======
-                    creation_lsn);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 };
 

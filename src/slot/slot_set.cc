@@ -19,12 +19,7 @@ void start_slot(Slot& slot, SlotPosition position) {
   slot.activation_lsn = position.activation_lsn;
   slot.restart_lsn = position.restart_lsn;
   slot.confirmed_lsn = position.lsn;
-<<<<<<< HEAD
   slot.start_lsn = position.is_version_3 ? position.lsn : kInvalidLsn;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  slot.creation_lsn = position.creation_lsn;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void invalidate_slot(Slot& slot, Invalidation invalidation, Lsn lsn) {
@@ -188,15 +183,8 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
     if (!source->is_valid()) {
       return {Outcome::kInvalidated, *source};
     }
-<<<<<<< HEAD
     start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn});
     slot.start_lsn = source->start_lsn;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn});
-=======
-    start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn,
-                      source->creation_lsn});
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   } else if (position.activation_lsn != kInvalidLsn) {
     start_slot(slot, position);
   }
@@ -294,16 +282,8 @@ const Slot* SlotSet::find_valid_slot() const {
 Lsn SlotSet::get_minimum_lsn(Lsn Slot::* position) const {
   Lsn minimum = kMaxLsn;
   for (const auto& [name, slot] : slots_) {
-<<<<<<< HEAD
     if (slot.needs_wal()) {
-      minimum = std::min(minimum, slot.restart_lsn);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    if (slot.is_valid() && slot.state != State::kRequested) {
-      minimum = std::min(minimum, slot.restart_lsn);
-=======
-    if (slot.is_valid() && slot.state != State::kRequested) {
       minimum = std::min(minimum, slot.*position);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
   }
   return minimum;

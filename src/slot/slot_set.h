@@ -13,12 +13,7 @@ struct SlotPosition {
   Lsn lsn = kInvalidLsn;
   Lsn restart_lsn = kInvalidLsn;     // Of a slot that starts at `lsn`.
   Lsn activation_lsn = kInvalidLsn;  // kInvalidLsn while decoding is disabled.
-<<<<<<< HEAD
   bool is_version_3 = false;         // Whether the slot can store its fields of that version.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  Lsn creation_lsn = kInvalidLsn;    // kInvalidLsn in format 1, which cannot store it.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 // The slots of one scope. Every transition is deterministic, so nodes that replay the same log

@@ -103,25 +103,18 @@ class StateMachine {
   std::optional<std::string> begin_local_save();
   void finish_local_save(std::string bytes);
 
-<<<<<<< HEAD
-  // Call it instead if the write fails. Releases the WAL of dropped and invalidated slots, which
-  // may have filled the disk; restore_local_slots invalidates a stored slot without its WAL.
+  // Call it instead if the write fails. Releases the WAL and external values of dropped and
+  // invalidated slots, which may have filled the disk; restore_local_slots invalidates a stored
+  // slot without them.
   void abort_local_save();
 
   // Makes begin_local_save return the slots even if they have not changed.
   void request_local_save() { saved_local_slots_.clear(); }
 
-  // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`.
-  void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`.
-  void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn);
-=======
   // Call after restore_replicated_state. Invalidates the slots that start before `oldest_wal_lsn`,
   // or are confirmed before `reclaimed_lsn`, up to which retired external values have been erased.
   void restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn,
                            Lsn reclaimed_lsn = kInvalidLsn);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // Returns what restore_local_slots needs if the stored local slots are lost: the same slots,
   // invalidated. The result changes only with a creation or a drop.
@@ -242,18 +235,8 @@ class StateMachine {
   uint64_t local_history_epoch_ = 0;  // Of the valid local slots. Redo can be in an earlier one.
   std::map<std::string, Lsn> ambiguous_names_;  // With the LSN at which they became so.
   std::string saved_local_slots_;
-<<<<<<< HEAD
-  std::map<std::string, Lsn> saved_restart_lsns_;  // By slot name.
-  std::map<std::string, Lsn> saving_restart_lsns_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  Lsn saved_restart_lsn_ = kMaxLsn;
-  Lsn saving_restart_lsn_ = kMaxLsn;
-=======
-  Lsn saved_restart_lsn_ = kMaxLsn;
-  Lsn saving_restart_lsn_ = kMaxLsn;
-  Lsn saved_confirmed_lsn_ = kMaxLsn;
-  Lsn saving_confirmed_lsn_ = kMaxLsn;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  SavedPositions saved_positions_;
+  SavedPositions saving_positions_;
 
   std::deque<Request> unapplied_requests_;
   std::vector<Request> waiting_creations_;  // Their slots are in state kRequested.
