@@ -69,14 +69,8 @@ class ChunkedIterator final : public Iterator {
     if (uses_io_pool_) {
       runtime::run_blocking([this] { copy_entries(); });
     }
-<<<<<<< HEAD
     check_read_status(database_, source_->get_status(), "scan");
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    check_status(source_->get_status(), "scan");
-=======
-    check_status(source_->get_status(), "scan");
     source_->report_gaps();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     is_exhausted_ = source_->is_exhausted();
     if (is_exhausted_) {
       return;

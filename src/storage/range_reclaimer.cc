@@ -12,7 +12,6 @@ namespace walshift::storage {
 constexpr uint64_t kMinReclaimedSize = uint64_t{16} << 20;
 constexpr Duration kSnapshotPollInterval = 200ms;
 
-<<<<<<< HEAD
 // Precedes the keys of storage 0, and lies in no range that a reader of the store uses.
 constexpr std::string_view kRangesKey("\0", 1);
 
@@ -30,7 +29,7 @@ RangeReclaimer::RangeReclaimer(rocksdb::DB& database) : database_(database) {
 
 void RangeReclaimer::save_ranges(std::span<const KeyRange> new_ranges,
                                  rocksdb::WriteBatch& output) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   if (!std::exchange(has_unsaved_removal_, false) && new_ranges.empty()) {
     return;
   }
@@ -46,7 +45,7 @@ void RangeReclaimer::save_ranges(std::span<const KeyRange> new_ranges,
 }
 
 void RangeReclaimer::add_ranges(std::span<const KeyRange> ranges, Sequence sequence) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   for (const KeyRange& range : ranges) {
     erasures_.push_back({range, sequence});
   }
@@ -54,17 +53,6 @@ void RangeReclaimer::add_ranges(std::span<const KeyRange> ranges, Sequence seque
     return;
   }
   try {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void RangeReclaimer::add_range(const KeyRange& range, Sequence sequence) {
-  const std::lock_guard guard(mutex_);
-  erasures_.push_back({range, sequence});
-  if (!std::exchange(is_worker_running_, true)) {
-=======
-void RangeReclaimer::add_range(const KeyRange& range, Sequence sequence) {
-  const LockGuard guard(mutex_);
-  erasures_.push_back({range, sequence});
-  if (!std::exchange(is_worker_running_, true)) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     worker_.emplace("reclaim", [this] {
       while (run_step()) {
         runtime::check_interrupts();
@@ -76,20 +64,10 @@ void RangeReclaimer::add_range(const KeyRange& range, Sequence sequence) {
   }
 }
 
-<<<<<<< HEAD
 // Measures all new ranges before it waits for a snapshot, which keeps the saved list short. Returns
 // false if no range is left.
 bool RangeReclaimer::run_step() {
-  std::unique_lock lock(mutex_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-std::optional<RangeReclaimer::Erasure> RangeReclaimer::take_erasure() {
-  runtime::check_interrupts();
-  const std::lock_guard guard(mutex_);
-=======
-std::optional<RangeReclaimer::Erasure> RangeReclaimer::take_erasure() {
-  runtime::check_interrupts();
-  const LockGuard guard(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  UniqueLock lock(mutex_);
   if (erasures_.empty()) {
     is_worker_running_ = false;
     return false;

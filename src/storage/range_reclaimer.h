@@ -1,15 +1,7 @@
 #pragma once
 
 #include <atomic>
-<<<<<<< HEAD
 #include <list>
-#include <mutex>
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include <deque>
-#include <mutex>
-=======
-#include <deque>
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include <optional>
 #include <span>
 
@@ -51,20 +43,11 @@ class RangeReclaimer {
 
   rocksdb::DB& database_;
   std::atomic<bool> is_stopping_ = false;
-<<<<<<< HEAD
-  std::mutex mutex_;
-  std::list<Erasure> erasures_;  // Only the worker changes or removes an element.
-  bool has_unsaved_removal_ = false;
-  bool is_worker_running_ = false;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::mutex mutex_;
-  std::deque<Erasure> erasures_;
-  bool is_worker_running_ = false;
-=======
   Mutex mutex_;
-  std::deque<Erasure> erasures_ GUARDED_BY(mutex_);
+  // Only the worker changes or removes an element.
+  std::list<Erasure> erasures_ GUARDED_BY(mutex_);
+  bool has_unsaved_removal_ GUARDED_BY(mutex_) = false;
   bool is_worker_running_ GUARDED_BY(mutex_) = false;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::optional<runtime::Worker> worker_;
 };
 

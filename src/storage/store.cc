@@ -150,7 +150,9 @@ class Store::Writer {
     for (const KeyRange& range : batch.get_erased_ranges()) {
       check_status(output.DeleteRange(range.begin, range.end), "write");
     }
-    reclaimer_.save_ranges(batch.get_erased_ranges(), output);
+    std::vector<KeyRange> reclaimed_ranges = batch.get_erased_ranges();
+    std::ranges::copy(batch.get_compacted_ranges(), std::back_inserter(reclaimed_ranges));
+    reclaimer_.save_ranges(reclaimed_ranges, output);
     const Sequence sequence = database_.GetLatestSequenceNumber() + output.Count();
     range_cache_.get_gaps().begin_write(batch.get_mutations(), sequence);
     cache_.begin_write(batch, sequence);
@@ -172,20 +174,7 @@ class Store::Writer {
                                           pacer_.get_excess_memtable_size());
     cache_.finish_write(batch, sequence, patcher_);
     range_cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(), sequence, patcher_);
-<<<<<<< HEAD
-    reclaimer_.add_ranges(batch.get_erased_ranges(), sequence);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    for (const KeyRange& range : batch.get_erased_ranges()) {
-      reclaimer_.add_range(range, sequence);
-    }
-=======
-    for (const KeyRange& range : batch.get_erased_ranges()) {
-      reclaimer_.add_range(range, sequence);
-    }
-    for (const KeyRange& range : batch.get_compacted_ranges()) {
-      reclaimer_.add_range(range, sequence);
-    }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+    reclaimer_.add_ranges(reclaimed_ranges, sequence);
   }
 
  private:
@@ -375,7 +364,6 @@ uint64_t Store::estimate_size(const KeyRange& range) const {
   return size;
 }
 
-<<<<<<< HEAD
 void Store::check_files_exist() const {
   const auto list_files = [this] {
     std::vector<std::string> names;
@@ -400,8 +388,8 @@ void Store::check_files_exist() const {
       check_status(rocksdb::Status::Corruption("missing file", database_->GetName() + name), "use");
     }
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+}
+
 std::vector<Path> Store::list_table_files() const {
   // GetLiveFilesMetaData would copy far more under the mutex that each new snapshot needs.
   std::vector<std::string> names;
@@ -414,7 +402,6 @@ std::vector<Path> Store::list_table_files() const {
     }
   }
   return paths;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void Store::export_checkpoint(const Path& output_directory) {

@@ -1,13 +1,7 @@
 #include "storage/verification.h"
 
-<<<<<<< HEAD
-#include <rocksdb/sst_file_reader.h>
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include <rocksdb/convenience.h>
-=======
-#include <rocksdb/convenience.h>
 #include <rocksdb/file_system.h>
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+#include <rocksdb/sst_file_reader.h>
 
 #include "storage/rocksdb_adapter.h"
 
@@ -79,26 +73,17 @@ class ScanFileSystem final : public rocksdb::FileSystemWrapper {
 
 rocksdb::Status read_store_file(const Path& path, rocksdb::Env* environment) {
   if (path.extension() == ".sst") {
-<<<<<<< HEAD
     // VerifyChecksum skips filter partitions. Open reads them, given the store's filter policy.
     rocksdb::Options options;
+    options.env = environment;
     options.table_factory = make_read_only_options().table_factory;
     rocksdb::SstFileReader reader(options);
-    check_status(reader.Open(path), "verify");
-    check_status(reader.VerifyChecksum(), "verify");
-  } else if (path.filename() == "CURRENT") {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    check_status(rocksdb::VerifySstFileChecksum({}, {}, path), "verify");
-  } else if (path.filename() == "CURRENT") {
-=======
-    rocksdb::Options options;
-    options.env = environment;
     rocksdb::ReadOptions read_options;
     read_options.readahead_size = kScanReadSize;
-    return rocksdb::VerifySstFileChecksum(options, {}, read_options, path);
+    const rocksdb::Status status = reader.Open(path);
+    return status.ok() ? reader.VerifyChecksum(read_options) : status;
   }
   if (path.filename() == "CURRENT") {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     // Reads the manifest that this file names, which an open store never does again.
     std::vector<std::string> family_names;
     return rocksdb::DB::ListColumnFamilies({}, path.parent_path(), &family_names);

@@ -15,12 +15,8 @@ namespace walshift::storage {
 
 constexpr int64_t kMinBytesPerSecond = int64_t{24} << 20;
 constexpr int64_t kMaxDoublingCount = 8;
-<<<<<<< HEAD
 constexpr int64_t kProgressUnitSize = int64_t{4} << 20;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 constexpr int kMaxLateFileCount = 3;  // Those that enter level 0 while its compaction is due.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 constexpr Duration kHalvingInterval = 1s;
 constexpr Duration kBurstDuration = 10ms;
 

@@ -43,15 +43,8 @@ int64_t parse_fraction(std::string_view digits) {
 // missing. `order` applies to an ambiguous date.
 class DatetimeParser {
  public:
-<<<<<<< HEAD
-  DatetimeParser(std::string_view text, Oid type, const TimeZone& session_zone)
-      : text_(text), type_(type), session_zone_(session_zone), scanner_(text) {}
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  DatetimeParser(std::string_view text, Oid type) : text_(text), type_(type), scanner_(text) {}
-=======
-  DatetimeParser(std::string_view text, Oid type, DateOrder order)
-      : text_(text), type_(type), order_(order), scanner_(text) {}
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  DatetimeParser(std::string_view text, Oid type, const TimeZone& session_zone, DateOrder order)
+      : text_(text), type_(type), session_zone_(session_zone), order_(order), scanner_(text) {}
 
   int64_t parse_value() {
     while (!scanner_.is_at_end()) {
@@ -396,12 +389,8 @@ class DatetimeParser {
 
   std::string_view text_;
   Oid type_;
-<<<<<<< HEAD
   const TimeZone& session_zone_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   DateOrder order_;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   Scanner scanner_;
   unsigned fields_ = 0;
   Prefix prefix_ = Prefix::kNone;
@@ -485,13 +474,7 @@ int64_t parse_datetime(std::string_view text, Oid type, const TimeZone& zone, Da
   if (special != special_values.end() && type != kTime) {
     return type == kDate ? convert_timestamp_to_date(special->second) : special->second;
   }
-<<<<<<< HEAD
-  return DatetimeParser(text, type, zone).parse_value();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  return DatetimeParser(text, type).parse_value(zone);
-=======
-  return DatetimeParser(text, type, order).parse_value(zone);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  return DatetimeParser(text, type, zone, order).parse_value();
 }
 
 }  // namespace walshift::types

@@ -3,12 +3,8 @@
 #include <set>
 
 #include "common/bytes.h"
-<<<<<<< HEAD
-#include "types/input_memory.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "types/external_value.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+#include "types/input_memory.h"
 
 namespace walshift::types {
 namespace {
