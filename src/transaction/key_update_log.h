@@ -71,48 +71,14 @@ class KeyUpdateLog {
 
   using UpdateMap = std::map<RowLocation, std::string>;  // (old key, commit LSN) to new key.
 
-<<<<<<< HEAD
-  void move_oldest_updates_to_disk(std::unique_lock<std::mutex>& lock);
-  void copy_spilled_updates(const Spill& spill, Lsn commit_lsn, Run& run);
-  // These require mutex_.
-  std::shared_ptr<Run> find_open_run() const;
-  void erase_oldest_update();
-  void discard_unneeded_updates();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void move_oldest_updates_to_disk(std::unique_lock<std::mutex>& lock);
-  void erase_oldest_update();  // Requires mutex_.
-=======
   void move_oldest_updates_to_disk() REQUIRES(mutex_);
+  void copy_spilled_updates(const Spill& spill, Lsn commit_lsn, Run& run) EXCLUDES(mutex_);
+  std::shared_ptr<Run> find_open_run() const REQUIRES(mutex_);
   void erase_oldest_update() REQUIRES(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  void discard_unneeded_updates() REQUIRES(mutex_);
 
   SpillDirectory& directory_;
-<<<<<<< HEAD
   const KeyUpdateKind kind_;
-  mutable std::mutex mutex_;
-  UpdateMap updates_;
-  std::deque<UpdateMap::iterator> insertion_order_;
-  size_t memory_size_ = 0;
-  bool is_moving_ = false;  // The oldest updates are being written to a run.
-  runtime::WaitQueue move_finished_;
-  std::vector<std::shared_ptr<Run>> runs_;
-  Lsn snapshot_lsn_ = kInvalidLsn;
-  std::map<Lsn, size_t> reader_counts_;  // By snapshot_lsn_ at their start.
-  Lsn discard_lsn_ = kInvalidLsn;
-  TimePoint retry_time_;                                // After a failed move.
-  std::map<Lsn, std::shared_ptr<const Spill>> spills_;  // By commit LSN.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  mutable std::mutex mutex_;
-  UpdateMap updates_;
-  std::deque<UpdateMap::iterator> insertion_order_;
-  size_t memory_size_ = 0;
-  bool is_moving_ = false;  // The oldest updates are being written to a run.
-  runtime::WaitQueue move_finished_;
-  std::vector<std::shared_ptr<Run>> runs_;
-  Lsn discard_lsn_ = kInvalidLsn;
-  TimePoint retry_time_;                                // After a failed move.
-  std::map<Lsn, std::shared_ptr<const Spill>> spills_;  // By commit LSN.
-=======
   mutable Mutex mutex_;
   UpdateMap updates_ GUARDED_BY(mutex_);
   std::deque<UpdateMap::iterator> insertion_order_ GUARDED_BY(mutex_);
@@ -120,10 +86,11 @@ class KeyUpdateLog {
   bool is_moving_ GUARDED_BY(mutex_) = false;  // The oldest updates are being written to a run.
   runtime::WaitQueue move_finished_ GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<Run>> runs_ GUARDED_BY(mutex_);
+  Lsn snapshot_lsn_ GUARDED_BY(mutex_) = kInvalidLsn;
+  std::map<Lsn, size_t> reader_counts_ GUARDED_BY(mutex_);  // By snapshot_lsn_ at their start.
   Lsn discard_lsn_ GUARDED_BY(mutex_) = kInvalidLsn;
   TimePoint retry_time_ GUARDED_BY(mutex_);                                // After a failed move.
   std::map<Lsn, std::shared_ptr<const Spill>> spills_ GUARDED_BY(mutex_);  // By commit LSN.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::transaction

@@ -2,10 +2,10 @@
 
 #include <deque>
 #include <memory>
-#include <mutex>
 #include <optional>
 
 #include "common/identifiers.h"
+#include "common/mutex.h"
 #include "runtime/wait.h"
 #include "runtime/worker.h"
 
@@ -28,11 +28,12 @@ class SpillCompactor {
 
   void compact_spills();
 
-  std::mutex mutex_;
-  std::deque<Commit> commits_;
-  uint64_t started_count_ = 0;
-  runtime::WaitQueue queue_changed_;
-  std::optional<runtime::Worker> worker_;  // Last, because it uses the other members.
+  Mutex mutex_;
+  std::deque<Commit> commits_ GUARDED_BY(mutex_);
+  uint64_t started_count_ GUARDED_BY(mutex_) = 0;
+  runtime::WaitQueue queue_changed_ GUARDED_BY(mutex_);
+  // Last, because it uses the other members.
+  std::optional<runtime::Worker> worker_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::transaction

@@ -27,15 +27,8 @@ struct SpillOptions {
 
   // Returns how many more bytes of disk space large transactions may use. May block.
   std::function<uint64_t()> get_usable_disk_size = [] { return UINT64_MAX; };
-<<<<<<< HEAD
   // Throws 53100 if a standby lacks the space for a commit that has logged so many bytes.
   std::function<void(uint64_t)> check_standby_disk_space = [](uint64_t) {};
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  // Throws 53100 unless each standby has the space to apply a transaction whose chunks so far have
-  // `chunk_size` bytes.
-  std::function<void(uint64_t chunk_size)> check_standby_space = [](uint64_t) {};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 // The temporary files of a node's transactions. A background thread removes them, because that can
@@ -57,13 +50,8 @@ class SpillDirectory {
 
   // Throws 53100 unless `size` more bytes are usable. Blocks the thread.
   void check_disk_space(uint64_t size) const;
-<<<<<<< HEAD
   // The same for every node, which each write a commit's `size` logged bytes once more.
   void check_commit_disk_space(uint64_t size) const;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  void check_standby_space(uint64_t chunk_size) const { options_.check_standby_space(chunk_size); }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   uint64_t allocate_id() { return ++last_id_; }
 
@@ -90,18 +78,8 @@ class SpillDirectory {
   std::atomic<uint64_t> last_id_ = 0;
   std::atomic<size_t> file_count_ = 0;
 
-<<<<<<< HEAD
-  std::mutex index_mutex_;
-  std::shared_ptr<storage::TemporaryStore> index_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::mutex index_mutex_;
-  std::unique_ptr<storage::TemporaryStore> index_;
-  size_t index_user_count_ = 0;
-=======
   Mutex index_mutex_;
-  std::unique_ptr<storage::TemporaryStore> index_ GUARDED_BY(index_mutex_);
-  size_t index_user_count_ GUARDED_BY(index_mutex_) = 0;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  std::shared_ptr<storage::TemporaryStore> index_ GUARDED_BY(index_mutex_);
 
   Mutex job_mutex_;
   runtime::WaitQueue job_added_ GUARDED_BY(job_mutex_);

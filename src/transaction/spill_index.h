@@ -68,14 +68,8 @@ class SpillIndex {
   const std::string prefix_;                         // Of all entries in store_.
   const std::string single_prefix_ = prefix_ + 's';  // Precedes a key.
   const std::string block_prefix_ = prefix_ + 'b';   // Precedes the last key of a block.
-<<<<<<< HEAD
   std::shared_ptr<storage::TemporaryStore> store_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  storage::TemporaryStore& store_;
-=======
-  storage::TemporaryStore& store_;
-  const std::shared_ptr<IndexWriteBuffer> buffer_;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  std::shared_ptr<IndexWriteBuffer> buffer_;
   MemoryReservation reservation_;  // For last_block_keys.
 
   mutable Mutex mutex_;

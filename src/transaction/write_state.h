@@ -44,34 +44,24 @@ class WriteState {
   void add_keyless_write(EntryType type, std::string_view value);
   std::string& get_value_buffer() { return value_buffer_; }
 
-<<<<<<< HEAD:src/transaction/workspace.h
-  // Returns nullopt if the lock is taken, and `should_wait` is false or `is_obsolete` ends the
-  // wait.
-  std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline,
-                                  RowLockMode mode, const std::function<bool()>* is_obsolete);
-
-  // Makes the later kShare row locks internal. See LockRequest::is_internal.
-  void begin_backfill() { is_backfill_ = true; }
-
-  // Makes the later waits call `is_obsolete` after each commit that writes their key.
-  void enable_rechecks_after_writes() { rechecks_after_writes_ = true; }
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/workspace.h
-  // Returns nullopt if the lock is taken and `should_wait` is false.
-  std::optional<KeyLock> lock_key(std::string_view key, bool should_wait, TimePoint deadline,
-                                  RowLockMode mode);
-=======
   // find_reservations returns null before the first call of get_reservations.
   ReservationSet& get_reservations();
   ReservationSet* find_reservations() const { return reservations_.get(); }
   // Reserved rows are written inside the commit, which cannot spill, so their size is limited.
   bool can_add_reservation() const;
   bool try_charge_reservation(const ReservedUpdate& update, size_t row_size);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/write_state.h
 
-  // Returns nullopt if the lock is taken and `should_wait` is false. A kReserve lock belongs to the
-  // row of get_reservations that has `key`.
+  // Returns nullopt if the lock is taken, and `should_wait` is false or `is_obsolete` ends the
+  // wait. A kReserve lock belongs to the row of get_reservations that has `key`.
   std::optional<KeyLock> lock_key(std::string_view key, Oid table_oid, bool should_wait,
-                                  TimePoint deadline, RowLockMode mode);
+                                  TimePoint deadline, RowLockMode mode,
+                                  const std::function<bool()>* is_obsolete = nullptr);
+
+  // Makes the later kShare row locks internal. See LockRequest::is_internal.
+  void begin_backfill() { is_backfill_ = true; }
+
+  // Makes the later waits call `is_obsolete` after each commit that writes their key.
+  void enable_rechecks_after_writes() { rechecks_after_writes_ = true; }
 
   // A cheaper kNoKeyUpdate lock for the inserts of a transaction that has spilled. Only a
   // rollback releases it. Returns nullopt if the caller must use lock_key.

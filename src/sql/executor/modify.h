@@ -39,14 +39,10 @@ class TableWriter {
   void execute_delete(const Operator& source);
   void insert_row(const Insert& insert, const std::vector<Expression>& expressions);
   bool resolve_conflict(const OnConflict& on_conflict);
-<<<<<<< HEAD
   void compute_new_values(const types::Row& old_values, const std::vector<Assignment>& assignments);
   bool may_reveal_version(const transaction::LockedRow& row,
                           const std::vector<Assignment>& assignments);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   void compute_generated_values();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void check_constraints();
   Error describe_violation(Error error) const;
   void record_key_change(const types::Row& old_row, const types::Row& new_row);

@@ -23,6 +23,7 @@ class ReferenceLocker {
   // Locks and visits the newest rows in `range` for which `is_match` is true, at any isolation
   // level. The caller's kUpdate lock of the referenced row must prevent new matches. `visit` may
   // write the row, and can get it again if it still matches. Returns false as soon as `visit` does.
+  // Under REPEATABLE READ, throws 40001 if a row ceases to match before it is locked.
   using RowVisitor = std::function<bool(const LockedRow&)>;
   bool lock_referencing_rows(const catalog::Table& table, const ScanRange& range,
                              const std::function<bool(const RowValues&)>& is_match,

@@ -18,7 +18,9 @@ class RowLocker {
                                     WaitPolicy policy = WaitPolicy::kWait,
                                     RowLockMode mode = RowLockMode::kNoKeyUpdate);
 
-  // Like lock_row, for a key that a scan returned. Follows concurrent updates of the primary key.
+  // Like lock_row, for the row that had `key` at the start of the statement. Follows concurrent
+  // updates of the primary key, and returns nullopt after a deletion, even if another row has the
+  // key now.
   std::optional<LockedRow> lock_scanned_row(const catalog::Table& table, std::string_view key,
                                             WaitPolicy policy = WaitPolicy::kWait,
                                             RowLockMode mode = RowLockMode::kNoKeyUpdate);
@@ -28,6 +30,10 @@ class RowLocker {
 
   // Records that the statement's result tells the client something about the values of `row`.
   void reveal_row(const LockedRow& row) { visibility_.reveal_commit(row.dependency_lsn); }
+
+  // If `row` is the unconfirmed version of another transaction, returns its newest confirmed one.
+  std::optional<RowValues> read_confirmed_version(const catalog::Table& table,
+                                                  const LockedRow& row);
 
   // For ON CONFLICT: finds the newest row that equals `values` in the unique `index`. If there is
   // none, that key stays locked, so that an insert cannot conflict on `index`.

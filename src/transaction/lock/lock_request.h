@@ -16,6 +16,8 @@ struct LockOwner {
   std::atomic<int32_t> process_id = 0;  // Set by the session. The others belong to LockTable.
   std::atomic<const LockRequest*> waiting_request = nullptr;
   std::shared_ptr<runtime::Task> waiting_task;
+  const std::shared_ptr<runtime::Task> session_task =
+      runtime::Task::get_current().shared_from_this();
   TimePoint wait_start_time;
   std::atomic<bool>* is_waiting = nullptr;
 
@@ -33,7 +35,13 @@ struct LockOwner {
 struct LockRequest {
   LockOwner* owner = nullptr;
   LockMode mode = LockMode::kExclusive;
+  // The owner waits for no other lock while it holds this one, and no client has asked for it. A
+  // request that must not wait for other clients therefore outlasts it.
+  bool is_internal = false;
+  bool is_rechecked_after_write = false;  // release_lock_early acts on it like recheck_waiters.
   std::atomic<bool> is_granted = false;
+  std::atomic<bool> needs_obsolescence_check = false;
+  size_t write_count = 0;  // Of the owner's transaction, at the time of the request.
   uint32_t granted_index = 0;
   uint32_t own_conflict_count = 0;  // The owner's locks of the key that conflict with `mode`.
   uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.

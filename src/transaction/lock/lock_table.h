@@ -24,21 +24,6 @@ struct PendingVersion {
   Lsn existence_lsn = kInvalidLsn;  // The last pending commit that created or deleted the key.
 };
 
-<<<<<<< HEAD
-// One session, as a node of the wait-for graph. Its fields belong to LockTable.
-struct LockOwner {
-  std::atomic<const LockRequest*> waiting_request = nullptr;
-  std::shared_ptr<runtime::Task> waiting_task;
-  const std::shared_ptr<runtime::Task> session_task =
-      runtime::Task::get_current().shared_from_this();
-  std::atomic<bool>* is_waiting = nullptr;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-// One session, as a node of the wait-for graph. Its fields belong to LockTable.
-struct LockOwner {
-  std::atomic<const LockRequest*> waiting_request = nullptr;
-  std::shared_ptr<runtime::Task> waiting_task;
-  std::atomic<bool>* is_waiting = nullptr;
-=======
 // A held or awaited lock, for monitoring.
 struct LockStatus {
   std::string key;
@@ -47,38 +32,11 @@ struct LockStatus {
   bool is_row_lock = false;
   int32_t process_id = 0;
   std::optional<TimePoint> wait_start_time;  // nullopt if the lock is granted.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
-<<<<<<< HEAD
-// The caller sets `owner` and `mode`, and keeps the address stable until it releases the lock.
-struct LockRequest {
-  LockOwner* owner = nullptr;
-  LockMode mode = LockMode::kExclusive;
-  // The owner waits for no other lock while it holds this one, and no client has asked for it. A
-  // request that must not wait for other clients therefore outlasts it.
-  bool is_internal = false;
-  bool is_rechecked_after_write = false;  // release_lock_early acts on it like recheck_waiters.
-  std::atomic<bool> is_granted = false;
-  std::atomic<bool> needs_obsolescence_check = false;
-  size_t write_count = 0;  // Of the owner's transaction, at the time of the request.
-  uint32_t granted_index = 0;
-  uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
-  LockEntry* entry = nullptr;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-// The caller sets `owner` and `mode`, and keeps the address stable until it releases the lock.
-struct LockRequest {
-  LockOwner* owner = nullptr;
-  LockMode mode = LockMode::kExclusive;
-  std::atomic<bool> is_granted = false;
-  uint32_t granted_index = 0;
-  uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
-  LockEntry* entry = nullptr;
-=======
 struct LockWaitTotals {
   uint64_t count = 0;
   Duration duration{};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 // Locks on keys, with deadlock detection, and the pending version of each key whose lock was
@@ -101,16 +59,10 @@ class LockTable {
     std::atomic<bool>* is_waiting = nullptr;
     Oid object_oid = kInvalidOid;  // For monitoring: the locked object, or the table of the row.
     bool is_intermittent = false;  // See WaitPolicy::kWaitIntermittently.
-<<<<<<< HEAD
-    bool is_upgrade = false;       // The owner has a spilled lock on the key.
+    std::span<const LockMode> spilled_modes;  // The owner's spilled locks on the key.
     // If set, is called once the request is queued, and after each recheck_waiters. If it returns
     // true, the wait ends with kUnavailable. It may throw.
     const std::function<bool()>* is_obsolete = nullptr;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    bool is_upgrade = false;       // The owner has a spilled lock on the key.
-=======
-    std::span<const LockMode> spilled_modes;  // The owner's spilled locks on the key.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   };
 
   struct AcquireResult {
@@ -132,16 +84,10 @@ class LockTable {
   // After release_lock_early, the version must be visible in the store by now.
   void release_lock(LockRequest& request);
 
-<<<<<<< HEAD
-  // Returns kInvalidLsn if `key` has no pending version.
-  Lsn get_pending_lsn(std::string_view key);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  bool has_pending_version(std::string_view key);
-=======
   FastPathLocks& get_fast_path() { return *fast_path_; }
 
-  bool has_pending_version(std::string_view key);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  // Returns kInvalidLsn if `key` has no pending version.
+  Lsn get_pending_lsn(std::string_view key);
 
   // Returns false if `key` has a holder, a waiter or a pending version. Otherwise returns the
   // result of `function`, during which nobody acquires `key`. `function` must not wait.
