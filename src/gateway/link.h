@@ -78,26 +78,12 @@ class Link : public std::enable_shared_from_this<Link> {
   std::atomic<Duration> idle_timeout_ = kSilenceTimeout;
   std::atomic<bool> is_status_requested_ = true;
 
-<<<<<<< HEAD
-  mutable AdaptiveMutex mutex_;  // Guards the members below, and those of the streams.
-  bool is_closed_ = false;
-  std::string output_;
-  std::atomic<bool> is_sending_ = false;  // The connection has output that take_output gave it.
-  uint64_t last_stream_id_ = 0;
-  absl::flat_hash_map<uint64_t, LinkStream*> streams_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  mutable AdaptiveMutex mutex_;  // Guards the members below, and those of the streams.
-  bool is_closed_ = false;
-  std::string output_;
-  uint64_t last_stream_id_ = 0;
-  absl::flat_hash_map<uint64_t, LinkStream*> streams_;
-=======
   mutable AdaptiveMutex mutex_;  // Also guards the members of the streams.
   bool is_closed_ GUARDED_BY(mutex_) = false;
   std::string output_ GUARDED_BY(mutex_);
   uint64_t last_stream_id_ GUARDED_BY(mutex_) = 0;
   absl::flat_hash_map<uint64_t, LinkStream*> streams_ GUARDED_BY(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  std::atomic<bool> is_sending_ = false;  // The connection has output that take_output gave it.
 };
 
 }  // namespace walshift::gateway

@@ -75,27 +75,6 @@ class LinkStream final : public runtime::Transport {
   const uint64_t id_;
   Duration output_timeout_{};
 
-<<<<<<< HEAD
-  // The link's mutex guards these.
-  std::shared_ptr<runtime::Task> task_;
-  ProbeHandler probe_handler_;
-  std::string probe_reply_;
-  std::string input_;
-  size_t consumed_size_ = 0;  // The input for which the peer has not got its credit back.
-  size_t credit_size_ = kWindowSize;
-  std::optional<OutputState> delivery_request_;
-  bool is_delivered_ = false;
-  bool is_closed_ = false;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  // The link's mutex guards these.
-  std::shared_ptr<runtime::Task> task_;
-  std::string input_;
-  size_t consumed_size_ = 0;  // The input for which the peer has not got its credit back.
-  size_t credit_size_ = kWindowSize;
-  std::optional<OutputState> delivery_request_;
-  bool is_delivered_ = false;
-  bool is_closed_ = false;
-=======
   std::shared_ptr<runtime::Task> task_ GUARDED_BY(link_->mutex_);
   std::string input_ GUARDED_BY(link_->mutex_);
   // The input for which the peer has not got its credit back.
@@ -104,7 +83,8 @@ class LinkStream final : public runtime::Transport {
   std::optional<OutputState> delivery_request_ GUARDED_BY(link_->mutex_);
   bool is_delivered_ GUARDED_BY(link_->mutex_) = false;
   bool is_closed_ GUARDED_BY(link_->mutex_) = false;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  ProbeHandler probe_handler_ GUARDED_BY(link_->mutex_);
+  std::string probe_reply_ GUARDED_BY(link_->mutex_);
 };
 
 }  // namespace walshift::gateway

@@ -85,38 +85,18 @@ class Router {
   std::atomic<uint64_t> session_count_ = 0;
   runtime::Watermark change_count_;
 
-<<<<<<< HEAD
-  mutable std::mutex mutex_;
-  std::vector<std::string> learned_addresses_;
-  std::set<std::string>
-      standby_addresses_;  // What standbys have listed while there was no primary.
-  std::set<std::string> addresses_;
-  std::set<std::string> connector_addresses_;  // Those for which maintain_link is running.
-  std::map<std::string, std::shared_ptr<Route>> routes_;
-  uint64_t system_identifier_ = 0;
-  Term primary_term_ = 0;  // The highest writable term of the current history.
-  std::shared_ptr<Route> primary_;
-  TimePoint primary_loss_time_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  mutable std::mutex mutex_;
-  std::vector<std::string> learned_addresses_;
-  std::set<std::string> addresses_;
-  std::set<std::string> connector_addresses_;  // Those for which maintain_link is running.
-  std::map<std::string, std::shared_ptr<Route>> routes_;
-  uint64_t system_identifier_ = 0;
-  Term primary_term_ = 0;  // The highest writable term that a node has reported.
-  std::shared_ptr<Route> primary_;
-=======
   mutable Mutex mutex_;
   std::vector<std::string> learned_addresses_ GUARDED_BY(mutex_);
+  // What standbys have listed while there was no primary.
+  std::set<std::string> standby_addresses_ GUARDED_BY(mutex_);
   std::set<std::string> addresses_ GUARDED_BY(mutex_);
   // Those for which maintain_link is running.
   std::set<std::string> connector_addresses_ GUARDED_BY(mutex_);
   std::map<std::string, std::shared_ptr<Route>> routes_ GUARDED_BY(mutex_);
   uint64_t system_identifier_ GUARDED_BY(mutex_) = 0;
-  Term primary_term_ GUARDED_BY(mutex_) = 0;  // The highest writable term that a node has reported.
+  Term primary_term_ GUARDED_BY(mutex_) = 0;  // The highest writable term of the current history.
   std::shared_ptr<Route> primary_ GUARDED_BY(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  TimePoint primary_loss_time_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::gateway

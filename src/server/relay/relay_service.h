@@ -9,14 +9,8 @@
 #include "server/relay/demotion_policy.h"
 #include "server/relay/revocation_file.h"
 #include "server/relay/token_authority.h"
-<<<<<<< HEAD
-#include "server/settings/configuration.h"
-#include "sql/engine/text_store.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include "server/settings/configuration.h"
-=======
 #include "server/settings/setting_service.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+#include "sql/engine/text_store.h"
 
 namespace walshift::server {
 

@@ -26,28 +26,17 @@ struct SessionIdentity {
   runtime::Address client_address;
   int32_t cancel_process_id = 0;
   std::string cancel_key;
-<<<<<<< HEAD
   // Tokens have these from cluster version 3.
   std::string password_digest;  // Of the login's password, until a primary confirms the login.
   bool is_direct = false;       // The client is connected to a node, not to a gateway.
   bool is_direct_encrypted = false;
   bool has_gateway = false;  // Like is_direct, it is false if a token of version 2 has lost it.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  uint64_t verifier_checksum = 0;  // Of the role's password at the login.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   auto get_fields() {
     return std::tie(session_id, generation, term, expiry_time, user_oid, is_replication,
                     client_address.host, client_address.port, cancel_process_id, cancel_key,
-<<<<<<< HEAD
                     codec::kSinceVersion3, password_digest, is_direct, is_direct_encrypted,
                     has_gateway);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-                    client_address.host, client_address.port, cancel_process_id, cancel_key);
-=======
-                    verifier_checksum);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 };
 
@@ -84,16 +73,13 @@ class TokenAuthority {
     const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
   };
 
-<<<<<<< HEAD
   struct Callbacks {
     std::function<FormatVersion()> get_cluster_version;
     std::function<void()> on_revocation;  // export_revocations has a new result.
   };
 
-  // What a member has signed with `alternate_secret`, if that is not empty, is valid too.
-  TokenAuthority(std::string_view peer_secret, uint64_t system_identifier,
-                 Callbacks callbacks = {[] { return kNewestFormatVersion; }, [] {}},
-                 std::string_view alternate_secret = {});
+  TokenAuthority(RotatingSecret peer_secret, uint64_t system_identifier,
+                 Callbacks callbacks = {[] { return kNewestFormatVersion; }, [] {}});
 
   // Returns a signature that only members can compute. It is valid only for `purpose`.
   std::string compute_signature(std::string_view purpose, std::string_view contents) const;
@@ -101,11 +87,6 @@ class TokenAuthority {
                           std::string_view contents) const;
 
   std::string sign_token(SessionIdentity identity, WallTime now = get_wall_time()) const;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  TokenAuthority(std::string_view peer_secret, uint64_t system_identifier);
-=======
-  TokenAuthority(RotatingSecret peer_secret, uint64_t system_identifier);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // Throws a fatal 28000 unless a member of this cluster issued `token` and it has not expired.
   SessionIdentity verify_token(std::string_view token) const;
@@ -131,36 +112,19 @@ class TokenAuthority {
     TimePoint expiry_time;  // Every token that the entry rejects has expired by then.
   };
 
-<<<<<<< HEAD
+  // The first key signs.
+  std::vector<std::string> list_keys(Duration grace_period = {}) const;
   void add_revocation(const Revocation& revocation);
-  void remove_expired_entries_unlocked();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void remove_expired_entries_unlocked();
-=======
-  std::string compute_signature(std::string_view secret, std::string_view contents) const;
   void remove_expired_entries_unlocked() REQUIRES(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
-<<<<<<< HEAD
-  std::vector<std::string> keys_;  // The first one signs.
-  const Callbacks callbacks_;
-  std::mutex mutex_;
-  absl::node_hash_map<uint64_t, Entry> entries_;
-  std::deque<Revocation> revocations_;
-  uint64_t removed_revocation_count_ = 0;
-  TimePoint next_removal_time_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::string key_;
-  std::mutex mutex_;
-  absl::node_hash_map<uint64_t, Entry> entries_;
-  TimePoint next_removal_time_;
-=======
   const RotatingSecret peer_secret_;
   const std::string key_label_;
+  const Callbacks callbacks_;
   Mutex mutex_;
   absl::node_hash_map<uint64_t, Entry> entries_ GUARDED_BY(mutex_);
+  std::deque<Revocation> revocations_ GUARDED_BY(mutex_);
+  uint64_t removed_revocation_count_ GUARDED_BY(mutex_) = 0;
   TimePoint next_removal_time_ GUARDED_BY(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::server

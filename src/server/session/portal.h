@@ -106,18 +106,10 @@ class PreparedStatement {
 
   void replace_template(Session& session);
   void prepare_plan(Session& session, const sql::Statement& statement,
-<<<<<<< HEAD
                     std::span<const Oid> parameter_oids,
                     std::optional<types::TimeZone> literal_zone);
-  void adopt_plan();
-  bool is_prepared_by_current_statement(const Session& session) const;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-                    std::span<const Oid> parameter_oids);
-  void adopt_plan();
-=======
-                    std::span<const Oid> parameter_oids);
   void refresh_plan_properties();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  bool is_prepared_by_current_statement(const Session& session) const;
 
   std::string name_;
   std::string text_prefix_;          // Replaces the text of plan_ or utility_statement_.
@@ -171,16 +163,8 @@ class Portal {
   void write_description(std::string& output) const;
 
   // Starts the execution unless it has started. Throws 55000 after an earlier failure.
-<<<<<<< HEAD
   void start(Session& session, bool is_described = true);
-  bool is_started() const { return cursor_ != nullptr || has_failed_; }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void start(Session& session);
-  bool is_started() const { return cursor_ != nullptr || has_failed_; }
-=======
-  void start(Session& session);
   bool is_started() const { return cursor_ != nullptr || final_tag_ || has_failed_; }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // True during start and fetch_row.
   bool is_running() const { return is_running_; }

@@ -14,19 +14,16 @@
 
 namespace walshift::server {
 
-<<<<<<< HEAD
 // A Parse message can prepare an EXECUTE, so statements can form a chain or a cycle. Throws 54001
 // if `depth` exceeds the limit on their nesting.
 void check_execute_depth(int depth);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+
 // A row of pg_cursors.
 struct CursorDescription {
   std::string statement;
   WallTime creation_time = 0;
   bool is_holdable = false;
 };
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 // The prepared statements and portals of a session. The empty name denotes the unnamed one, which
 // a new one replaces; any other duplicate or unknown name throws PostgreSQL's error.
@@ -138,12 +135,8 @@ class StatementRegistry {
   std::map<std::string, NamedPortalEntry, std::less<>> named_portals_;
   PortalEntry unnamed_portal_;  // Its portal can be null.
   uint64_t added_portal_count_ = 0;
-<<<<<<< HEAD
   int import_depth_ = 0;  // The nesting of prepare_imported_statement.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   size_t holdable_count_ = 0;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   bool is_unnamed_portal_uncharged_ = false;
 };
 

@@ -22,12 +22,6 @@ struct SettingSnapshot {
   std::map<Setting, Path> source_files;    // Omits the settings that have their built-in default.
   std::set<Setting> pending_restart;       // The files have another value than `values`.
   std::optional<runtime::TlsContext> tls;  // nullopt without a certificate.
-<<<<<<< HEAD
-  ScramVerifier superuser_verifier;
-  std::string superuser_password_hash;  // Unlike the verifier, it is the same on every node.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  ScramVerifier superuser_verifier;
-=======
   SettingTexts configured_texts;           // From the configuration file.
   SettingTexts override_texts;             // From ALTER SYSTEM.
 
@@ -35,7 +29,8 @@ struct SettingSnapshot {
   std::vector<std::string> peer_secrets;
   std::shared_ptr<const runtime::TlsContext> member_tls;
   CredentialDigests credential_digests;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  // In the order of the verifiers. Unlike those, they are the same on every node.
+  std::vector<std::string> superuser_password_hashes;
 };
 
 // The node's current settings: the configuration file, overridden by the cluster's settings, and

@@ -135,15 +135,8 @@ class Engine {
 
   // Starts an execution. A statement that writes runs to completion here. If the catalog has
   // changed, `plan` is replaced by a new plan with the same parameter and result types, or the
-<<<<<<< HEAD
-  // call throws 0A000. `parameters` has one value per parameter type. The result types may change
-  // unless `is_described`.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  // call throws 0A000. `parameters` has one value per parameter type.
-=======
   // call throws 0A000. `parameters` has one value per parameter type, or is from
-  // prepare_row_template.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  // prepare_row_template. The result types may change unless `is_described`.
   std::unique_ptr<Cursor> open_cursor(PlanPtr& plan, std::vector<types::Value> parameters,
                                       SessionContext& session, bool is_described = true);
 

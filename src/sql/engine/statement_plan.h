@@ -58,8 +58,8 @@ class StatementPlan final : public Plan {
   // False if the statement has no table but its target, which it may access by key alone.
   bool has_source_tables() const { return has_source_tables_; }
 
-  // True for UPDATE, DELETE and a locking clause.
-  bool locks_scanned_rows() const { return locks_rows_ || target_item_.locks_rows; }
+  // True for UPDATE and DELETE, also in WITH, and for a locking clause.
+  bool locks_scanned_rows() const { return locks_scanned_rows_; }
   bool has_locking_clause() const { return locks_rows_; }
 
   bool uses_table(Oid table_oid) const;
@@ -86,31 +86,15 @@ class StatementPlan final : public Plan {
   PlanVariants::Variant choose_variant(const types::Row& parameters, SessionContext& session) const;
   void check_privileges(SessionContext& session) const;
   void check_replica_identity(const catalog::Catalog& catalog) const;
-<<<<<<< HEAD
-  std::unique_ptr<Cursor> execute_body(const PlanPtr& self, types::Row parameters,
-                                       SessionContext& session, PlanStatistics* statistics,
-                                       transaction::KeyUpdateRetention retention = nullptr) const;
-  std::unique_ptr<Cursor> modify_table(Execution& execution) const;
-  std::unique_ptr<Cursor> explain_body(const PlanPtr& self, types::Row parameters,
-                                       SessionContext& session) const;
-  PlanNode describe_modification(Explainer& explainer) const;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::unique_ptr<Cursor> execute_body(const PlanPtr& self, types::Row parameters,
-                                       SessionContext& session, PlanStatistics* statistics) const;
-  std::unique_ptr<Cursor> modify_table(Execution& execution) const;
-  std::unique_ptr<Cursor> explain_body(const PlanPtr& self, types::Row parameters,
-                                       SessionContext& session) const;
-  PlanNode describe_modification(Explainer& explainer) const;
-=======
   std::unique_ptr<Cursor> execute_body(const PlanPtr& self, PlanVariants::Variant variant,
                                        types::Row parameters, SessionContext& session,
-                                       PlanStatistics* statistics) const;
+                                       PlanStatistics* statistics,
+                                       transaction::KeyUpdateRetention retention = nullptr) const;
   std::unique_ptr<Cursor> modify_table(const Operator& root, Execution& execution) const;
   std::unique_ptr<Cursor> execute_all_bodies(const PhysicalPlan& plan, Execution& execution) const;
   std::unique_ptr<Cursor> make_result(uint64_t row_count, SpillQueue rows) const;
   std::unique_ptr<Cursor> explain_body(const PlanPtr& self, const PlanVariants::Variant& variant,
                                        types::Row parameters, SessionContext& session) const;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   const Statement statement_;
   const std::vector<Oid> declared_oids_;
@@ -120,26 +104,13 @@ class StatementPlan final : public Plan {
   const BoundStatement bound_;
 
   const ModifyTarget* target_ = nullptr;  // Null for SELECT.
-<<<<<<< HEAD
-  FromItem target_item_;                  // The target of UPDATE or DELETE as an input of root_.
-  Operator root_;                         // Empty for INSERT ... VALUES.
-  VariableRange outputs_;                 // The result row of SELECT.
-  Subplans subplans_;
-  size_t variable_count_ = 0;
-  bool has_source_tables_ = false;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  FromItem target_item_;                  // The target of UPDATE or DELETE as an input of root_.
-  Operator root_;                         // Empty for INSERT ... VALUES.
-  VariableRange outputs_;                 // The result row of SELECT.
-  Subplans subplans_;
-  size_t variable_count_ = 0;
-=======
   FromItem target_item_;                  // The target of UPDATE or DELETE as an input of the plan.
   // Set if neither statistics nor parameters can change the plan, as for a lookup by a unique key.
   std::shared_ptr<const PhysicalPlan> fixed_plan_;
   mutable PlanVariants variants_;
   bool is_large_ = false;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  bool has_source_tables_ = false;
+  bool locks_scanned_rows_ = false;
   bool lacks_replica_identity_ = false;
   bool locks_rows_ = false;  // The statement has a locking clause.
   std::vector<TableLock> table_locks_;
