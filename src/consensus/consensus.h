@@ -6,11 +6,7 @@
 #include <random>
 #include <vector>
 
-<<<<<<< HEAD
 #include "common/history_epoch.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "consensus/link_quality.h"
 #include "consensus/messages.h"
 #include "consensus/replay_progress.h"
@@ -78,9 +74,8 @@ class Environment {
   virtual LinkQuality get_link_quality(NodeId /*peer_id*/) const { return LinkQuality::kUnknown; }
   virtual DiskReport get_disk_report() const { return {}; }
   virtual ReplayProgress get_replay_progress() const = 0;
-  virtual LinkQuality get_link_quality(NodeId peer_id) const = 0;
   // Returns whether the caches lack much of the last primary's working set.
-  virtual bool has_cold_caches() const = 0;
+  virtual bool has_cold_caches() const { return false; }
 
   // Returns whether the writers are ready for a requested transfer. Is called until they are.
   virtual bool prepare_transfer() { return true; }
@@ -209,7 +204,6 @@ class Consensus {
   // Returns the node to stream WAL from, or kNoNode.
   NodeId get_upstream_id() const;
 
-<<<<<<< HEAD
   // Reports the node that stands in for that upstream, or kNoNode.
   void set_fallback_source(NodeId id) { fallback_source_id_ = id; }
 
@@ -222,12 +216,10 @@ class Consensus {
   // Returns whether the latest heartbeat has shown commits that this standby has not received.
   bool has_backlog() const;
   Lsn get_heartbeat_commit_lsn() const { return heartbeat_commit_lsn_; }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+
   // Returns how many of the nodes that stream WAL from this one a commit needs, or SIZE_MAX if it
   // may need all of them.
   size_t count_required_receivers() const;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // Returns whether the log may be extended to `end` with records from an upstream.
   bool can_replicate(wal::LogPosition end) const;
@@ -286,9 +278,11 @@ class Consensus {
     kNone,
     kReplayStall,
     kResignation,  // The node is being removed, or needs a seed.
+    kReplayLag,    // A new primary still applies WAL that a standby has applied.
     kReadStall,
     kWriteStall,
     kSlowSyncs,
+    kFullDisk,
     kLossyLinks,
     kColdCaches,
   };
@@ -388,7 +382,8 @@ class Consensus {
   bool are_own_links_lossy() const;
   bool can_standbys_elect(TimePoint now) const;
   void update_degradation(TimePoint now);
-  bool is_better_primary(const MemberState::Progress& progress, TimePoint now) const;
+  bool is_better_primary(const MemberState& peer, TimePoint now) const;
+  bool is_better_successor(const Acknowledgment& report, const Acknowledgment& other) const;
   NodeId choose_successor(TimePoint now) const;
   void begin_transfer_if_needed(TimePoint now);
   void defer_saving_if_degraded(TimePoint now);
@@ -460,21 +455,12 @@ class Consensus {
   TimePoint slow_read_at_ = kNever;
   bool has_slow_reads_ = false;
   bool is_disk_degraded_ = false;
-<<<<<<< HEAD
-  Duration lossy_link_duration_{};
-  bool has_lossless_links_ = false;
-  bool has_lossy_primary_link_ = false;
-  std::string_view stall_cause_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::string_view stall_cause_;
-=======
   Degradation degradation_ = Degradation::kNone;
   Duration lossy_link_duration_{};
   bool has_lossless_links_ = false;
   bool has_lossy_primary_link_ = false;
   bool has_cold_caches_ = false;               // At the latest heartbeat from a primary.
   TimePoint cold_transfer_deadline_ = kNever;  // By then, clients have warmed a cold primary.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   bool is_forced_primary_ = false;
   bool declines_leadership_ = false;
 

@@ -113,26 +113,17 @@ bool Consensus::are_own_links_lossy() const {
          });
 }
 
-<<<<<<< HEAD
-void Consensus::begin_transfer_if_needed(TimePoint now) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void Consensus::begin_transfer_if_needed(TimePoint now) {
-=======
 void Consensus::update_degradation(TimePoint now) {
   using enum Degradation;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   const bool is_disk_stalled = environment_.get_disk_wait_start() < now - get_stall_timeout();
   update_replay_stall(is_disk_stalled, now);
   update_read_stall(now);
   compare_syncs(now);
-<<<<<<< HEAD
   update_takeover_delay();
   const bool is_takeover_slow = takeover_delay_ >= configuration_.election_timeout;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+  was_elected_with_full_disk_ &= environment_.is_disk_full();
   lossy_link_duration_ =
       are_own_links_lossy() ? lossy_link_duration_ + configuration_.heartbeat_interval : 0s;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   const bool is_read_stalled = read_stall_duration_ >= configuration_.election_timeout;
   // Commits continue on the standbys' disks, but an election that needs this node's vote would wait
   // for its disk.
@@ -140,38 +131,12 @@ void Consensus::update_degradation(TimePoint now) {
   const bool must_resign = declines_leadership_ || !membership_.has_voter(configuration_.node_id);
   const bool are_links_lossy = lossy_link_duration_ >= configuration_.election_timeout;
   is_disk_degraded_ = is_read_stalled || has_sync_fault;
-<<<<<<< HEAD
-  was_elected_with_full_disk_ &= environment_.is_disk_full();
-  lossy_link_duration_ =
-      are_own_links_lossy() ? lossy_link_duration_ + configuration_.heartbeat_interval : 0s;
-  const bool are_links_lossy = lossy_link_duration_ >= configuration_.election_timeout;
-  const std::string_view sync_fault = is_disk_stalled
-                                          ? "a write to the WAL has stalled"
-                                          : "syncs of the WAL are slower than on the standbys";
-  stall_cause_ = is_read_stalled               ? "a read of the row store has stalled"
-                 : is_replay_stalled_          ? "WAL replay has stalled"
-                 : is_takeover_slow            ? "WAL replay is behind a standby's"
-                 : has_sync_fault              ? sync_fault
-                 : was_elected_with_full_disk_ ? "the disk has been full since the election"
-                 : are_links_lossy             ? "the links to the standbys lose packets"
-                                               : "";
-  if (stall_cause_.empty() && !declines_leadership_ &&
-      membership_.has_voter(configuration_.node_id)) {
-    return;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  stall_cause_ = is_read_stalled      ? "a read of the row store has stalled"
-                 : is_replay_stalled_ ? "WAL replay has stalled"
-                 : !has_sync_fault    ? ""
-                 : is_disk_stalled    ? "a write to the WAL has stalled"
-                                      : "syncs of the WAL are slower than on the standbys";
-  if (stall_cause_.empty() && !declines_leadership_ &&
-      membership_.has_voter(configuration_.node_id)) {
-    return;
-=======
   degradation_ = is_replay_stalled_              ? kReplayStall
                  : must_resign                   ? kResignation
+                 : is_takeover_slow              ? kReplayLag
                  : is_read_stalled               ? kReadStall
                  : has_sync_fault                ? (is_disk_stalled ? kWriteStall : kSlowSyncs)
+                 : was_elected_with_full_disk_   ? kFullDisk
                  : are_links_lossy               ? kLossyLinks
                  : now < cold_transfer_deadline_ ? kColdCaches
                                                  : kNone;
@@ -184,67 +149,27 @@ std::string_view Consensus::get_stall_cause() const {
       return "";
     case Degradation::kReplayStall:
       return "WAL replay has stalled";
+    case Degradation::kReplayLag:
+      return "WAL replay is behind a standby's";
     case Degradation::kReadStall:
       return "a read of the row store has stalled";
     case Degradation::kWriteStall:
       return "a write to the WAL has stalled";
     case Degradation::kSlowSyncs:
       return "syncs of the WAL are slower than on the standbys";
+    case Degradation::kFullDisk:
+      return "the disk has been full since the election";
     case Degradation::kLossyLinks:
       return "the links to the standbys lose packets";
     case Degradation::kColdCaches:
       return "the caches lack the working set";
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
-<<<<<<< HEAD
-  // Such a primary cannot serve at all, so any successor that is ahead is better.
-  const bool must_resign =
-      is_replay_stalled_ || declines_leadership_ || !membership_.has_voter(configuration_.node_id);
-  const auto is_better_primary = [&](const MemberState& peer) {
-    const MemberState::Progress& progress = peer.progress;
-    const Acknowledgment& report = progress.acknowledgment;
-    if (report.has_slow_reads || report.has_full_disk) {
-      return false;
-    }
-    if (is_takeover_slow) {
-      return has_applied_term_start(peer);
-    }
-    if (!is_disk_degraded_) {
-      // An earlier version does not report a full disk.
-      return was_elected_with_full_disk_ ? peer.version >= kFormatVersion3
-                                         : report.has_lossless_links;
-    }
-    return is_read_stalled   ? progress.late_sync_at < now - get_stall_timeout()
-           : is_disk_stalled ? report.flush_position.lsn > sync_sample_.flush_lsn
-                             : progress.sync_advantage == get_stall_timeout();
-  };
-  // A standby's replay may have stalled a little later, so after a replay stall the one that has
-  // applied the most is chosen.
-  Lsn required_applied_lsn = is_replay_stalled_ ? replay_progress_.applied_lsn + 1 : kInvalidLsn;
-  NodeId successor_id = kNoNode;
-  for (const Member& member : membership_.members) {
-    const MemberState& peer = get_member(member.id);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  // Such a primary cannot serve at all, so any successor that is ahead is better.
-  const bool must_resign =
-      is_replay_stalled_ || declines_leadership_ || !membership_.has_voter(configuration_.node_id);
-  const auto has_better_disk = [&](const MemberState::Progress& progress) {
-    return !progress.acknowledgment.has_slow_reads &&
-           (is_read_stalled   ? progress.late_sync_at < now - get_stall_timeout()
-            : is_disk_stalled ? progress.acknowledgment.flush_position.lsn > sync_sample_.flush_lsn
-                              : progress.sync_advantage == get_stall_timeout());
-  };
-  // A standby's replay may have stalled a little later, so after a replay stall the one that has
-  // applied the most is chosen.
-  Lsn required_applied_lsn = is_replay_stalled_ ? replay_progress_.applied_lsn + 1 : kInvalidLsn;
-  NodeId successor_id = kNoNode;
-  for (const Member& member : membership_.members) {
-    const MemberState& peer = get_member(member.id);
-=======
 }
 
-bool Consensus::is_better_primary(const MemberState::Progress& progress, TimePoint now) const {
+bool Consensus::is_better_primary(const MemberState& peer, TimePoint now) const {
+  const MemberState::Progress& progress = peer.progress;
   const Acknowledgment& report = progress.acknowledgment;
+  const bool has_usable_disk = !report.has_slow_reads && !report.has_full_disk;
   switch (degradation_) {
     case Degradation::kNone:
       return false;
@@ -252,60 +177,49 @@ bool Consensus::is_better_primary(const MemberState::Progress& progress, TimePoi
       return report.applied_lsn > replay_progress_.applied_lsn;
     case Degradation::kResignation:
       return true;
+    case Degradation::kReplayLag:
+      return has_usable_disk && has_applied_term_start(peer);
     case Degradation::kReadStall:
-      return !report.has_slow_reads && progress.late_sync_at < now - get_stall_timeout();
+      return has_usable_disk && progress.late_sync_at < now - get_stall_timeout();
     case Degradation::kWriteStall:
-      return !report.has_slow_reads && report.flush_position.lsn > sync_sample_.flush_lsn;
+      return has_usable_disk && report.flush_position.lsn > sync_sample_.flush_lsn;
     case Degradation::kSlowSyncs:
-      return !report.has_slow_reads && progress.sync_advantage == get_stall_timeout();
+      return has_usable_disk && progress.sync_advantage == get_stall_timeout();
+    case Degradation::kFullDisk:
+      return has_usable_disk && peer.version >= kFormatVersion3;  // Earlier ones do not report it.
     case Degradation::kLossyLinks:
-      return !report.has_slow_reads && report.has_lossless_links && !report.has_cold_caches;
+      return has_usable_disk && report.has_lossless_links && !report.has_cold_caches;
     case Degradation::kColdCaches:
-      return !report.has_slow_reads && !report.has_cold_caches;
+      return has_usable_disk && peer.version >= kFormatVersion4 && !report.has_cold_caches &&
+             report.applied_lsn + kReplayLagMargin >= commit_lsn_;
   }
 }
 
+bool Consensus::is_better_successor(const Acknowledgment& report,
+                                    const Acknowledgment& other) const {
+  if (report.has_full_disk != other.has_full_disk) {
+    return other.has_full_disk;
+  }
+  // A standby's replay may have stalled a little later, so after a stall any difference counts.
+  const Lsn margin = is_replay_stalled_ ? 1 : kReplayLagMargin;
+  if (report.applied_lsn >= other.applied_lsn + margin) {
+    return true;
+  }
+  return other.applied_lsn < report.applied_lsn + margin && other.has_cold_caches &&
+         !report.has_cold_caches;
+}
+
 NodeId Consensus::choose_successor(TimePoint now) const {
-  // A standby's replay may have stalled a little later, so the one that has applied the most wins.
-  const auto get_rank = [&](const MemberState& peer) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
-    const Acknowledgment& report = peer.progress.acknowledgment;
-    return std::pair(is_replay_stalled_ ? report.applied_lsn : kInvalidLsn,
-                     !report.has_cold_caches);
-  };
   const MemberState* successor = nullptr;
   for (const Member& member : membership_.members) {
     const MemberState& peer = members_.at(member.id);
     if (membership_.has_voter(peer.id) && peer.is_responsive_voter(now - get_lease_duration()) &&
-<<<<<<< HEAD
-        !peer.progress.is_lagging && (must_resign || is_better_primary(peer)) &&
-        report.applied_lsn >= required_applied_lsn) {
-      // A standby with a full disk is the last choice.
-      if (report.has_full_disk) {
-        successor_id = successor_id == kNoNode ? peer.id : successor_id;
-      } else {
-        successor_id = peer.id;
-        required_applied_lsn = report.applied_lsn + (is_replay_stalled_ ? 1 : kReplayLagMargin);
-      }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-        !peer.progress.is_lagging && (must_resign || has_better_disk(peer.progress)) &&
-        report.applied_lsn >= required_applied_lsn) {
-      successor_id = peer.id;
-      required_applied_lsn = is_replay_stalled_ ? report.applied_lsn + 1 : kMaxLsn;
-=======
-        !peer.progress.is_lagging && is_better_primary(peer.progress, now) &&
-        (successor == nullptr || get_rank(peer) > get_rank(*successor))) {
+        !peer.progress.is_lagging && is_better_primary(peer, now) &&
+        (successor == nullptr ||
+         is_better_successor(peer.progress.acknowledgment, successor->progress.acknowledgment))) {
       successor = &peer;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
   }
-<<<<<<< HEAD
-  if (successor_id != kNoNode) {
-    const bool can_transactions_finish = !is_read_stalled && !is_takeover_slow && !must_resign;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (successor_id != kNoNode) {
-    const bool can_transactions_finish = has_sync_fault && !is_read_stalled && !must_resign;
-=======
   return successor == nullptr ? kNoNode : successor->id;
 }
 
@@ -315,7 +229,6 @@ void Consensus::begin_transfer_if_needed(TimePoint now) {
     // them.
     const bool can_transactions_finish =
         degradation_ > Degradation::kReadStall && degradation_ != Degradation::kColdCaches;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     begin_transfer(successor_id, now, can_transactions_finish);
   }
 }

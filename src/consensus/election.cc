@@ -6,24 +6,16 @@ namespace walshift::consensus {
 
 void Consensus::schedule_election(TimePoint earliest_time) {
   // A member without a vote stands too, but last, because it may have the only log that can win.
-  // A voter that would refuse or delay writes stands just after the other voters.
+  // Voters with cold caches follow the warm ones, and then those that would refuse or delay writes.
   const NodeId node_id = configuration_.node_id;
   const auto lower_id_count = std::ranges::count_if(
       membership_.members, [&](const Member& member) { return member.id < node_id; });
-<<<<<<< HEAD
   const bool has_replay_backlog =
       commit_lsn_ > environment_.get_replay_progress().applied_lsn + kReplayLagMargin;
-  const auto rank =
-      lower_id_count +
-      (environment_.is_disk_full() || has_replay_backlog ? std::ssize(membership_.members) : 0);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  timer_deadline_ =
-      std::max(earliest_time, primary_timeout_at_) +
-      (membership_.has_voter(node_id) ? lower_id_count * configuration_.heartbeat_interval / 10
-                                      : get_lease_duration());
-=======
-  const auto rank = lower_id_count + (has_cold_caches_ ? std::ssize(membership_.members) : 0);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  const int round = environment_.is_disk_full() || has_replay_backlog ? 2
+                    : has_cold_caches_                                ? 1
+                                                                      : 0;
+  const auto rank = lower_id_count + round * std::ssize(membership_.members);
   timer_deadline_ = std::max(earliest_time, primary_timeout_at_) +
                     (membership_.has_voter(node_id) ? rank * configuration_.heartbeat_interval / 10
                                                     : get_lease_duration());
@@ -54,15 +46,11 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
   observe_term(state_.term + 1, now);
   state_.voted_for = configuration_.node_id;
   is_candidate_ = true;
-<<<<<<< HEAD
   // Undoing a transfer could pass leadership back and forth.
   was_elected_with_full_disk_ = kind != VoteKind::kTransfer && environment_.is_disk_full();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   // A cold node can have the only log that wins. A transfer to it is deliberate, and stands.
   cold_transfer_deadline_ =
       has_cold_caches_ && kind != VoteKind::kTransfer ? now + get_stall_timeout() : kNever;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   election_cause_ = kind == VoteKind::kTransfer    ? "the previous primary transferred leadership"
                     : catch_up_lsn_ == kInvalidLsn ? "no primary was found after startup"
                                                    : "no heartbeat from the previous primary";

@@ -110,29 +110,17 @@ struct Acknowledgment {
   bool is_voter = false;  // If false, it counts toward neither commit nor lease.
   Lsn applied_lsn = kInvalidLsn;
   bool has_slow_reads = false;  // A read of the sender's row store has recently been slow.
-<<<<<<< HEAD
   bool has_full_disk = false;   // As the primary, the sender would refuse writes.
   bool has_lossy_primary_link = false;
   bool has_lossless_links = false;  // To the other standbys.
   DiskReport disk;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   bool has_cold_caches = false;
-  bool has_lossy_primary_link = false;
-  bool has_lossless_links = false;  // To the other standbys.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   auto get_fields() {
     return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn,
-<<<<<<< HEAD
                     codec::kSinceVersion2, has_slow_reads, codec::kSinceVersion3, has_full_disk,
-                    has_lossy_primary_link, has_lossless_links, disk);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-                    codec::kSinceVersion2, has_slow_reads);
-=======
-                    codec::kSinceVersion2, has_slow_reads, has_cold_caches, has_lossy_primary_link,
-                    has_lossless_links);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+                    has_lossy_primary_link, has_lossless_links, disk, codec::kSinceVersion4,
+                    has_cold_caches);
   }
 };
 

@@ -22,11 +22,7 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   if (now + get_lease_duration() - configuration_.heartbeat_interval / 2 > granted_lease_expiry_) {
     update_read_stall(now);
   }
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   has_cold_caches_ = environment_.has_cold_caches();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   has_lossy_primary_link_ = environment_.get_link_quality(sender.id) == LinkQuality::kLossy;
   has_lossless_links_ = are_standby_links_lossless();
   heartbeat_sent_at_ = std::max(heartbeat_sent_at_, heartbeat.sent_at);
@@ -113,19 +109,10 @@ void Consensus::send_acknowledgment() {
   witness_.flush_position = environment_.get_flush_position();
   send_message(
       primary_id_,
-<<<<<<< HEAD
       Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_source_id(),
                      is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_,
                      environment_.is_disk_full(), has_lossy_primary_link_, has_lossless_links_,
-                     environment_.get_disk_report()});
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_upstream_id(),
-                     is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_});
-=======
-      Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_upstream_id(),
-                     is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_,
-                     has_cold_caches_, has_lossy_primary_link_, has_lossless_links_});
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+                     environment_.get_disk_report(), has_cold_caches_});
 }
 
 void Consensus::request_leadership() {
@@ -147,7 +134,6 @@ NodeId Consensus::get_upstream_id() const {
   return can_cascade ? configured_id : primary_id_;
 }
 
-<<<<<<< HEAD
 NodeId Consensus::get_source_id() const {
   const NodeId upstream_id = get_upstream_id();
   return upstream_id == kNoNode || fallback_source_id_ == kNoNode ? upstream_id
@@ -178,8 +164,8 @@ bool Consensus::can_peers_commit() const {
 
 bool Consensus::has_backlog() const {
   return !is_primary() && !conflict_ && heartbeat_commit_lsn_ > commit_lsn_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+}
+
 size_t Consensus::count_required_receivers() const {
   const Membership& membership = announced_membership_;
   if (transfer_ || membership.is_joint() || !membership.has_voter(primary_id_)) {
@@ -199,7 +185,6 @@ size_t Consensus::count_required_receivers() const {
   }
   const size_t quorum = get_commit_quorum(voter_count);
   return direct_count < quorum ? SIZE_MAX : is_primary() ? quorum - 1 : 0;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 bool Consensus::can_replicate(wal::LogPosition end) const {

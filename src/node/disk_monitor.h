@@ -11,14 +11,8 @@ class Replayer;
 struct DiskSpace;
 struct NodeOptions;
 
-<<<<<<< HEAD
-// Reacts to a filling disk, missing files and checksum failures until it is destroyed.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-// Reacts to a filling disk and to checksum failures until it is destroyed.
-=======
-// Limits the retained WAL to the disk's space, and reacts to a full disk and to checksum failures,
-// until it is destroyed.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+// Limits the retained WAL to the disk's space, and reacts to a full disk, missing files and
+// checksum failures, until it is destroyed.
 class DiskMonitor {
  public:
   // The arguments must outlive the DiskMonitor.
@@ -30,16 +24,10 @@ class DiskMonitor {
 
  private:
   void run_checks();
-<<<<<<< HEAD
   void limit_backlog();
-  void check_free_space();
-  void check_store_files();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void check_free_space();
-=======
   void limit_retention(const DiskSpace& space);
   void check_free_space(const DiskSpace& space);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  void check_store_files();
   void check_corruption();
 
   const NodeOptions& options_;

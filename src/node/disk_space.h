@@ -1,13 +1,5 @@
 #pragma once
 
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include <algorithm>
-
-=======
-#include <algorithm>
-
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "common/arithmetic.h"
 #include "common/file.h"
 
@@ -25,9 +17,6 @@ struct DiskSpace {
   uint64_t get_usable_size() const {
     return subtract_saturating(available_size, reserve_size * 3 / 2);
   }
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 
   // Returns how much WAL the node may retain for members and archives that lag, if its WAL now has
   // `wal_size` bytes. The remaining quarter is for compactions and large transactions.
@@ -36,7 +25,6 @@ struct DiskSpace {
                ? 0
                : subtract_saturating(wal_size + available_size, 2 * reserve_size) / 4 * 3;
   }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 // Returns the space of the file system, or of the process's user or group quota if that is less.

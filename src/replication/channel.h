@@ -57,15 +57,9 @@ class Channel {
   std::string write_hello(const Options& options, Incarnation incarnation);
   std::string read_hello(const Options& options);
   void check_version() const;
-<<<<<<< HEAD
-  void verify_proof(const Options& options, std::string_view role, const std::string& transcript);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void verify_proof(const Options& options, std::string_view expected_proof);
-=======
   // Returns the value of the peer secret that the peer has proved to know.
   std::string verify_proof(const Options& options, std::string_view role,
                            const std::string& transcript);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void fill_input(size_t size, Duration idle_timeout);
 
   runtime::Stream stream_;

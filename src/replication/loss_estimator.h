@@ -9,7 +9,6 @@
 namespace walshift::replication {
 
 // Classifies the packet loss of what one TCP connection sends, from periodic samples of its
-<<<<<<< HEAD
 // counters (journal/bug-degraded-primary-keeps-role.md).
 class LossEstimator {
  public:
@@ -62,41 +61,6 @@ class LossEstimator {
   runtime::SegmentCounts counts_;
   uint64_t burst_count_ = 0;
   TimePoint burst_end_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-// counters (journal/degraded-primary.md).
-class LossEstimator {
- public:
-  explicit LossEstimator(TimePoint now) : sampled_at_(now), last_loss_at_(now) {}
-
-  void add_sample(runtime::SegmentCounts counts, TimePoint now) {
-    // The counters wrap, and lost_count falls when a retransmission proves to be unnecessary.
-    const auto lost_count = static_cast<int32_t>(counts.lost_count - counts_.lost_count);
-    const double weight = std::exp(-1.0 * (now - sampled_at_) / kAveragingTime);
-    recent_lost_count_ = weight * recent_lost_count_ + lost_count;
-    recent_sent_count_ = weight * recent_sent_count_ + (counts.sent_count - counts_.sent_count);
-    last_loss_at_ = lost_count > 0 ? now : last_loss_at_;
-    counts_ = counts;
-    sampled_at_ = now;
-  }
-
-  consensus::LinkQuality get_quality() const {
-    using enum consensus::LinkQuality;
-    if (recent_lost_count_ >= std::max(kMinLostCount, kMinLossRatio * recent_sent_count_)) {
-      return kLossy;
-    }
-    return sampled_at_ - last_loss_at_ >= kLosslessDuration ? kLossless : kUnknown;
-  }
-
- private:
-  static constexpr Duration kAveragingTime = 10s;
-  static constexpr double kMinLostCount = 1.5;
-  static constexpr double kMinLossRatio = 0.01;
-  // An idle link carries 200 keepalives in this time.
-  static constexpr Duration kLosslessDuration = 60s;
-
-  runtime::SegmentCounts counts_;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   TimePoint sampled_at_;
   TimePoint last_loss_at_;
   double recent_lost_count_ = 0;

@@ -21,17 +21,8 @@ struct Options {
   // Includes this node, and applies until the WAL or a peer supplies the membership.
   std::vector<Member> members;
   uint64_t system_identifier = 0;
-<<<<<<< HEAD
-  std::string peer_secret;
-  std::string alternate_peer_secret;  // If not empty, a peer may prove this one instead.
-  std::string client_address;         // Is announced to the peers, for PeerStatus.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::string peer_secret;
-  std::string client_address;                      // Is announced to the peers, for PeerStatus.
-=======
   RotatingSecret peer_secret;
   std::string client_address;                      // Is announced to the peers, for PeerStatus.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::shared_ptr<const runtime::TlsContext> tls;  // If null, all members must be on loopback.
   Path directory;                                  // Holds the file "vote". Must exist.
   Lsn committed_lsn = kInvalidLsn;  // Known to be committed, such as the row store's applied LSN.

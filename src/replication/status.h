@@ -2,12 +2,8 @@
 
 #include "common/problem.h"
 #include "consensus/membership.h"
-<<<<<<< HEAD
 #include "consensus/messages.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "replication/lag_meter.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::replication {
 
@@ -51,7 +47,7 @@ struct StandbyProgress {
   LagMeter replay_lag;
 };
 
-// What each member of version 2 regularly tells the others about its disk and its archive.
+// What each member of version 4 regularly tells the others about its disk and its archive.
 struct StorageReport {
   uint64_t usable_size = UINT64_MAX;  // The disk space that large transactions may use.
   Lsn applied_lsn = kInvalidLsn;      // When usable_size was measured.
@@ -81,13 +77,9 @@ struct Status {
   std::vector<PeerStatus> peers;   // Exactly the other members of `membership`.
   bool is_stream_stalled = false;  // One of the problems.
   std::vector<Problem> problems;
-<<<<<<< HEAD
   bool is_primary_disk_full = false;
   bool has_backlog = false;  // This standby has yet to receive WAL that is committed.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   StreamProgress received_stream;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::replication

@@ -19,22 +19,11 @@ void send_wal_stream(Channel& channel, const wal::Wal& wal,
                      const runtime::Watermark& commit_watermark, StreamPacer& pacer,
                      Duration idle_timeout, StreamProgress& progress);
 
-<<<<<<< HEAD
 // Returns true once `should_stop`, which gets the size of each batch, does. Returns false if the
 // sender lacks the WAL that follows the local log. Throws when the channel fails or a batch is
 // refused.
 bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout, const std::function<bool(size_t)>& should_stop);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-// Throws when the channel fails or a batch is refused, and returns if the sender cannot read the
-// WAL that follows the local log.
-void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout);
-=======
-// Throws when the channel fails or a batch is refused, and returns if the sender cannot read the
-// WAL that follows the local log.
-void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout, StreamProgress& progress);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+                        Duration idle_timeout, StreamProgress& progress,
+                        const std::function<bool(size_t)>& should_stop);
 
 }  // namespace walshift::replication

@@ -29,8 +29,8 @@ enum class RecordType : uint8_t {
 
   kMembership = 16,      // consensus/membership.h
   kClusterVersion = 17,  // The FormatVersion that later records may use, 4 bytes.
-  kTime = 18,            // From version 2: the primary's WallTime, 8 bytes.
-  kStatistics = 19,      // From version 2: those of one table (catalog/statistics.h).
+  kTime = 18,            // From version 4: the primary's WallTime, 8 bytes.
+  kStatistics = 19,      // From version 4: those of one table (catalog/statistics.h).
 
   // A chunked transaction: a begin record, chunks, and a commit or abort record, interleaved with
   // other records. A term-start record aborts the open ones. A begin record has no payload; the

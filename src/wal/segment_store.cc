@@ -111,7 +111,7 @@ void SegmentStore::remove_unretained_segments(RetentionRegistry& retention) {
 }
 
 Lsn SegmentStore::find_segment_end(Lsn lsn) const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   const auto next = start_lsns_.upper_bound(lsn);
   return next == start_lsns_.end() ? kMaxLsn : *next;
 }

@@ -96,17 +96,9 @@ Wal::~Wal() {
 AppendResult Wal::begin_term(Term term) {
   const std::string payload = append_nonce(encode_term_start(term), cluster_version_);
   runtime::WakeupList wakeups;
-<<<<<<< HEAD
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   update_history_unlocked(
       {.start_lsn = tail_->get_end_lsn(), .type = RecordType::kTermStart, .payload = payload});
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard lock(mutex_);
-  history_.add_term(term, tail_->get_end_lsn());
-=======
-  const LockGuard lock(mutex_);
-  history_.add_term(term, tail_->get_end_lsn());
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   open_term_ = term;
   base_time_ = 0;
   lean_transactions_.begin_term();
@@ -292,20 +284,10 @@ LogPosition Wal::get_flush_position() const {
 }
 
 Lsn Wal::permit_early_replay(Lsn commit_lsn) {
-<<<<<<< HEAD
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   // A checkpoint that frees space must not depend on WAL that may have to wait for space. Once it
   // does wait, the flusher takes all freed space anyway, and only replay lets reads continue.
   if (!is_out_of_space() || is_flush_blocked_) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard lock(mutex_);
-  // A checkpoint that frees space must not depend on WAL that waits for space.
-  if (!is_space_exhausted_ && !is_disk_full_) {
-=======
-  const LockGuard lock(mutex_);
-  // A checkpoint that frees space must not depend on WAL that waits for space.
-  if (!is_space_exhausted_ && !is_disk_full_) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     early_replay_lsn_ =
         std::max(early_replay_lsn_.load(),
                  open_term_ != 0 ? commit_lsn : std::min(commit_lsn, closed_term_end_lsn_));

@@ -96,7 +96,7 @@ class Wal {
   // Whether lean commits record their time (transaction/record/commit_time.h).
   void set_commit_times_needed(bool is_needed) { needs_commit_times_ = is_needed; }
   bool needs_commit_times() const {
-    return needs_commit_times_ && cluster_version_ >= kFormatVersion2;
+    return needs_commit_times_ && cluster_version_ >= kFormatVersion4;
   }
   // The WallTime of the open term's last time record, or 0. For an AppendCondition.
   const std::atomic<uint64_t>& get_base_time() const { return base_time_; }
@@ -145,10 +145,6 @@ class Wal {
   // throws 53100 for transactions and sequence reservations.
   void set_space_exhausted(bool is_exhausted) { is_space_exhausted_ = is_exhausted; }
   bool is_out_of_space() const { return is_space_exhausted_ || is_disk_full_; }
-
-  // While this is set, the node receives no more WAL from its upstream.
-  void set_replication_paused(bool is_paused) { is_replication_paused_ = is_paused; }
-  bool is_replication_paused() const { return is_replication_paused_; }
 
   // Returns the records from `start_lsn` up to `limit_lsn` or the end of the log, flushed or not:
   // at most `max_size` bytes, but at least one record if there is any. Both LSNs are record
@@ -221,7 +217,6 @@ class Wal {
   std::atomic<FormatVersion> cluster_version_ = kFormatVersion1;  // The last one in history_.
   std::atomic<bool> log_logical_info_ = false;
   std::atomic<bool> needs_commit_times_ = false;
-  std::atomic<bool> is_replication_paused_ = false;
   std::atomic<uint64_t> base_time_ = 0;  // Written under mutex_.
   std::atomic<bool> is_disk_full_ = false;
   std::atomic<bool> is_flush_blocked_ = false;  // The last write failed for lack of space.
