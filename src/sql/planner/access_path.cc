@@ -2,12 +2,7 @@
 
 #include "runtime/task.h"
 #include "sql/binder/implication.h"
-<<<<<<< HEAD
-#include "sql/planner/infallible.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "sql/planner/index_matcher.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::sql {
 namespace {
@@ -46,48 +41,6 @@ struct PlannedRange {
 
 class ChoiceLister {
  public:
-<<<<<<< HEAD
-  IndexMatcher(const FromItem& item, const catalog::Index& index)
-      : item_(item), index_(index), table_variables_(make_variable_set(item.variables)) {
-    const auto bound = std::ranges::find(item.indexes, &index, &BoundIndex::index);
-    bound_ = bound != item.indexes.end() ? &*bound : nullptr;
-  }
-
-  // False if the index could lack a row that satisfies `conditions`, or the binder has omitted it.
-  bool has_all_rows(const Expressions& conditions) const {
-    return !index_.has_expressions() ||
-           (bound_ != nullptr &&
-            (!bound_->predicate || is_implied(*bound_->predicate, conditions)));
-  }
-
-  AccessChoice match_index(const Expressions& conditions, const OrderRequest& order) const {
-    AccessChoice choice{.path = {.index = &index_}, .remaining_conditions = conditions};
-    AccessPath& path = choice.path;
-    for (size_t position = 0; position < index_.columns.size(); ++position) {
-      if (!take_equality(position, choice)) {
-        take_bounds(position, choice);
-        break;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  IndexMatcher(const FromItem& item, const catalog::Index& index)
-      : item_(item), index_(index), table_variables_(make_variable_set(item.variables)) {
-    const auto bound = std::ranges::find(item.indexes, &index, &BoundIndex::index);
-    bound_ = bound != item.indexes.end() ? &*bound : nullptr;
-  }
-
-  // False for a partial index that could lack a row that satisfies `conditions`.
-  bool has_all_rows(const Expressions& conditions) const {
-    return index_.predicate.empty() ||
-           (bound_ != nullptr && is_implied(*bound_->predicate, conditions));
-  }
-
-  AccessChoice match_index(const Expressions& conditions, const OrderRequest& order) const {
-    AccessChoice choice{.path = {.index = &index_}, .remaining_conditions = conditions};
-    AccessPath& path = choice.path;
-    for (size_t position = 0; position < index_.columns.size(); ++position) {
-      if (!take_equality(position, choice)) {
-        take_bounds(position, choice);
-        break;
-=======
   ChoiceLister(const FromItem& item, const Conjuncts& conjuncts, const Goal& goal,
                const VariableSet& read_variables, Estimator& estimator)
       : item_(item),
@@ -99,7 +52,6 @@ class ChoiceLister {
     for (const catalog::Index* index : item.table->list_indexes()) {
       if (IndexMatcher matcher(item, *index); index->is_valid && has_all_rows(matcher)) {
         matchers_.push_back(std::move(matcher));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       }
     }
   }
@@ -328,90 +280,6 @@ class ChoiceLister {
     if (const Expression* predicate = ranges[0].matcher->get_predicate()) {
       choice.used_conditions = list_related_conditions(*predicate);
     }
-<<<<<<< HEAD
-    return bound_ != nullptr &&
-           are_expressions_equal(remove_key_preserving_casts(expression),
-                                 remove_key_preserving_casts(bound_->keys[position]));
-  }
-
-  std::optional<Comparison> match_column(const Expression& condition, size_t position) const {
-    const auto comparison = match_comparison(condition, table_variables_);
-    return comparison && is_key(*comparison->inner, position) ? comparison : std::nullopt;
-  }
-
-  // True if a value of `equality` can fail, and an operand of `conjunction` that reads no column
-  // may be there to prevent that.
-  static bool needs_guard(const KeyEquality& equality, const Expression& conjunction) {
-    return std::ranges::any_of(
-               equality.sources,
-               [](const KeySource& source) {
-                 return !is_infallible(*source.value) ||
-                        (source.any_test != nullptr && !is_infallible(*source.any_test));
-               }) &&
-           std::ranges::any_of(conjunction.arguments, is_foldable);
-  }
-
-  // Returns values of which the key at `position` must have one for `condition` to hold. Clears
-  // `is_sufficient` if the condition can be false even then.
-  std::optional<KeyEquality> match_equality(const Expression& condition, size_t position,
-                                            bool& is_sufficient) const {
-    switch (condition.kind) {
-      case ExpressionKind::kOr:
-        return match_disjunction(condition, position, is_sufficient);
-      case ExpressionKind::kAnd:
-        is_sufficient = false;
-        for (const Expression& operand : condition.arguments) {
-          if (auto equality = match_equality(operand, position, is_sufficient);
-              equality && !needs_guard(*equality, condition)) {
-            return equality;
-          }
-        }
-        return std::nullopt;
-      case ExpressionKind::kAnyElement:
-      case ExpressionKind::kAnyRow:
-        return match_any_test(condition, position, is_sufficient);
-      default:
-        if (const auto match = match_column(condition, position);
-            match && match->kind == ComparisonKind::kEqual) {
-          return KeyEquality{{{match->outer, match->inner}}};
-        }
-        return std::nullopt;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    return bound_ != nullptr &&
-           are_expressions_equal(remove_key_preserving_casts(expression),
-                                 remove_key_preserving_casts(bound_->keys[position]));
-  }
-
-  std::optional<Comparison> match_column(const Expression& condition, size_t position) const {
-    const auto comparison = match_comparison(condition, table_variables_);
-    return comparison && is_key(*comparison->inner, position) ? comparison : std::nullopt;
-  }
-
-  // Returns values of which the key at `position` must have one for `condition` to hold. Clears
-  // `is_sufficient` if the condition can be false even then.
-  std::optional<KeyEquality> match_equality(const Expression& condition, size_t position,
-                                            bool& is_sufficient) const {
-    switch (condition.kind) {
-      case ExpressionKind::kOr:
-        return match_disjunction(condition, position, is_sufficient);
-      case ExpressionKind::kAnd:
-        is_sufficient = false;
-        for (const Expression& operand : condition.arguments) {
-          if (auto equality = match_equality(operand, position, is_sufficient)) {
-            return equality;
-          }
-        }
-        return std::nullopt;
-      case ExpressionKind::kAnyElement:
-      case ExpressionKind::kAnyRow:
-        return match_any_test(condition, position, is_sufficient);
-      default:
-        if (const auto match = match_column(condition, position);
-            match && match->kind == ComparisonKind::kEqual) {
-          return KeyEquality{{{match->outer, match->inner}}};
-        }
-        return std::nullopt;
-=======
     for (const Restriction* restriction : ranges[0].match.restrictions) {
       choice.used_conditions.push_back(restriction->origin);
       if (std::ranges::all_of(ranges, [&](const PlannedRange& range) {
@@ -419,7 +287,6 @@ class ChoiceLister {
           })) {
         choice.enforced_conditions.push_back(restriction->origin);
       }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
   }
 

@@ -1,26 +1,5 @@
 #include "sql/planner/planner.h"
 
-<<<<<<< HEAD
-#include <algorithm>
-
-#include "runtime/task.h"
-#include "sql/binder/equality.h"
-#include "sql/executor/aggregate.h"
-#include "sql/executor/join.h"
-#include "sql/executor/relational.h"
-#include "sql/executor/sources.h"
-#include "sql/executor/window.h"
-#include "sql/functions/function.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include <algorithm>
-
-#include "sql/executor/aggregate.h"
-#include "sql/executor/join.h"
-#include "sql/executor/relational.h"
-#include "sql/executor/sources.h"
-#include "sql/executor/window.h"
-#include "sql/functions/function.h"
-=======
 #include "common/bytes.h"
 #include "runtime/task.h"
 #include "sql/binder/statement_body.h"
@@ -29,7 +8,6 @@
 #include "sql/planner/lock_planner.h"
 #include "sql/planner/membership.h"
 #include "sql/planner/query_planner.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::sql {
 namespace {
@@ -101,29 +79,9 @@ void mark_truth_tests(const Expression& condition, Subplans& subplans) {
   }
 }
 
-<<<<<<< HEAD
-// Calls with equal keys share one sort, so they agree on the order of peers and on volatile keys.
-std::vector<std::vector<const WindowCall*>> group_window_calls(const Query& query) {
-  std::vector<std::vector<const WindowCall*>> groups;
-  for (const WindowCall& call : query.windows) {
-    runtime::yield_if_due();
-    const auto group = std::ranges::find_if(
-        groups, [&](const auto& calls) { return have_equal_keys(*calls.front(), call); });
-    (group != groups.end() ? *group : groups.emplace_back()).push_back(&call);
-  }
-  return groups;
-}
-
-Operator add_condition(Operator input, const std::optional<Expression>& condition) {
-  return add_filter(std::move(input), condition ? Expressions{&*condition} : Expressions());
-||||||| f3cb858 (Restore the tree of 0.2.0)
-Operator add_condition(Operator input, const std::optional<Expression>& condition) {
-  return add_filter(std::move(input), condition ? Expressions{&*condition} : Expressions());
-=======
 Candidate plan_body(const Query& query, const FromItem*, Planner& planner, PhysicalPlan& plan) {
   plan.outputs = planner.allocate_variables(query.visible_count);
   return plan_query(query, plan.outputs, {}, planner);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 Candidate plan_body(const Insert& insert, const FromItem*, Planner& planner, PhysicalPlan&) {
@@ -193,90 +151,9 @@ std::optional<VariableIndex> Planner::get_row_key_variable(const FromItem& item)
   if (is_new) {
     entry->second = allocate_variables(1).first;
   }
-<<<<<<< HEAD
-  Operator plan = plan_outputs(query, variables, row_count_variable);
-  if (row_count_variable) {
-    plan = Limit{std::move(plan), &query, *row_count_variable};
-  }
-  if (const auto entry = stored_scans_.discarded_items.find(&query);
-      entry != stored_scans_.discarded_items.end()) {
-    plan = StoredScanScope{std::move(plan), entry->second};
-  }
-  std::vector<const CommonTable*> correlated_tables;
-  for (const auto& table : query.common_tables) {
-    if (table->runs_with_owner || Usage(*table).is_correlated()) {
-      correlated_tables.push_back(table.get());
-    }
-  }
-  if (correlated_tables.empty()) {
-    return plan;
-  }
-  return CommonTableScope{std::move(plan), std::move(correlated_tables)};
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  Operator plan = plan_outputs(query, variables, row_count_variable);
-  if (row_count_variable) {
-    plan = Limit{std::move(plan), &query, *row_count_variable};
-  }
-  std::vector<const CommonTable*> correlated_tables;
-  for (const auto& table : query.common_tables) {
-    if (Usage(*table).is_correlated()) {
-      correlated_tables.push_back(table.get());
-    }
-  }
-  if (correlated_tables.empty()) {
-    return plan;
-  }
-  return CommonTableScope{std::move(plan), std::move(correlated_tables)};
-=======
   return entry->second;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
-<<<<<<< HEAD
-// Plans everything up to and including ORDER BY, DISTINCT and row locks.
-Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
-                               std::optional<VariableIndex> row_count_variable) {
-  const auto select_all = [](size_t) { return true; };
-  const bool locks_rows = query.from && has_row_locks(*query.from);
-  const auto add_locks = [&](Operator input) {
-    return locks_rows ? add_row_locks(std::move(input), list_from_items(query), query.where)
-                      : std::move(input);
-  };
-  Variables input_variables;
-  bool is_ordered = query.order_by.empty();
-  Operator input = plan_input(query, input_variables, is_ordered);
-  // Locks and volatile calls follow the sort, so they happen in result order and stop at the LIMIT.
-  const bool postpones_functions = postpones_row_functions(query);
-  const bool postpones_outputs = locks_rows || postpones_functions ||
-                                 (!query.order_by.empty() && Usage(query.outputs).is_volatile);
-  const auto is_early = [&](size_t i) { return !postpones_outputs || query.is_key_output(i); };
-  if (is_ordered && locks_rows) {
-    return add_projection(add_locks(std::move(input)), query, outputs, select_all);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-// Plans everything up to and including ORDER BY, DISTINCT and row locks.
-Operator Planner::plan_outputs(const Query& query, const Variables& outputs,
-                               std::optional<VariableIndex> row_count_variable) {
-  const auto select_all = [](size_t) { return true; };
-  const bool locks_rows = query.from && has_row_locks(*query.from);
-  if (locks_rows && query.order_by.empty() && query.row_functions.empty()) {
-    return add_projection(plan_locking_scan(list_from_items(query), query.where), query, outputs,
-                          select_all);
-  }
-  const auto add_locks = [&](Operator input) {
-    return locks_rows ? add_row_locks(std::move(input), list_from_items(query), query.where)
-                      : std::move(input);
-  };
-  Variables input_variables;
-  bool is_ordered = query.order_by.empty();
-  Operator input = plan_input(query, input_variables, is_ordered);
-  // Locks and volatile calls follow the sort, so they happen in result order and stop at the LIMIT.
-  const bool postpones_functions = postpones_row_functions(query);
-  const bool postpones_outputs = locks_rows || postpones_functions ||
-                                 (!query.order_by.empty() && Usage(query.outputs).is_volatile);
-  const auto is_early = [&](size_t i) { return !postpones_outputs || query.is_key_output(i); };
-  if (is_ordered && locks_rows) {
-    return add_projection(add_locks(std::move(input)), query, outputs, select_all);
-=======
 VariableSet Planner::collect_live_variables(const FromItem& item) {
   VariableSet variables = make_variable_set(item.variables);
   absl::erase_if(variables,
@@ -286,7 +163,6 @@ VariableSet Planner::collect_live_variables(const FromItem& item) {
   }
   for (const FromItem& child : item.children) {
     variables.merge(collect_live_variables(child));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   return variables;
 }
@@ -299,43 +175,6 @@ Conjuncts Planner::list_conjuncts(const std::optional<Expression>& condition) {
   for (const Expression* operand : condition ? split_conjunction(*condition) : Expressions()) {
     append_simplified(conjuncts, *operand, estimator_);
   }
-<<<<<<< HEAD
-  if (query.from && !query.is_grouped) {
-    const VariableSet from_variables = collect_live_variables(*query.from);
-    input_variables.assign(from_variables.begin(), from_variables.end());
-  }
-  for (const std::vector<const WindowCall*>& calls : group_window_calls(query)) {
-    // An output can read the value of a key. See share_window_keys in rewriter.cc.
-    const auto save_key = [&](const Expression& key) {
-      if (key.kind == ExpressionKind::kLet) {
-        input_variables.push_back(key.index);
-      }
-    };
-    std::ranges::for_each(calls[0]->partition_by, save_key);
-    std::ranges::for_each(calls[0]->order_by, save_key, &SortKey::expression);
-    plan = Window{std::move(plan), calls, input_variables};
-    std::ranges::transform(calls, std::back_inserter(input_variables), &WindowCall::variable);
-  }
-  if (!query.row_functions.empty() && !postpones_row_functions(query)) {
-    plan = NestedLoopJoin{std::move(plan), FunctionScan{query.row_functions}};
-    for (const RowFunction& function : query.row_functions) {
-      std::ranges::copy(list_variables(function.variables), std::back_inserter(input_variables));
-    }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (query.from && !query.is_grouped) {
-    const VariableSet from_variables = collect_live_variables(*query.from);
-    input_variables.assign(from_variables.begin(), from_variables.end());
-  }
-  for (const WindowCall& call : query.windows) {
-    plan = Window{std::move(plan), &call, input_variables};
-    input_variables.push_back(call.variable);
-  }
-  if (!query.row_functions.empty() && !postpones_row_functions(query)) {
-    plan = NestedLoopJoin{std::move(plan), FunctionScan{query.row_functions}};
-    for (const RowFunction& function : query.row_functions) {
-      std::ranges::copy(list_variables(function.variables), std::back_inserter(input_variables));
-    }
-=======
   return conjuncts;
 }
 
@@ -345,7 +184,6 @@ Candidate Planner::plan_item(const FromItem& item, const Conjuncts& conjuncts, c
   std::string request = encode_request(item, conjuncts, goal);
   if (const auto entry = item_plans_.find(request); entry != item_plans_.end()) {
     return entry->second;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   Candidate plan = plan_new_item(item, conjuncts, goal, *this);
   item_plans_.emplace(std::move(request), plan);
@@ -366,94 +204,8 @@ const MembershipTest* Planner::find_membership_test(const Expression& condition)
   return test ? &*test : nullptr;
 }
 
-<<<<<<< HEAD
-// If the aggregates are one or two calls of min or max on indexed columns, each reads one row.
-// Otherwise returns an empty operator.
-Operator Planner::plan_extremum_lookups(const Query& query) {
-  if (query.aggregates.size() > 2) {
-    return {};
-  }
-  Operator plan;
-  for (const AggregateCall& aggregate : query.aggregates) {
-    const bool is_maximum = aggregate.call.function->name == "max";
-    if ((!is_maximum && aggregate.call.function->name != "min") || aggregate.filter) {
-      return {};
-    }
-    const Expression& argument = aggregate.call.arguments[0];
-    auto choice = find_ordered_path(
-        query, {.keys = {{&argument, is_maximum, is_maximum}}, .has_limit = true});
-    if (!choice) {
-      return {};
-    }
-    Operator lookup = Aggregate{
-        FirstNonNull{plan_table(*query.from, *std::move(choice)), &argument}, {}, {&aggregate, 1}};
-    plan = plan ? NestedLoopJoin{std::move(plan), std::move(lookup)} : std::move(lookup);
-  }
-  return plan;
-}
-
-Subplans Planner::plan_subplans() {
-  const auto* insert = std::get_if<Insert>(&body_);
-  const bool locks_target = insert != nullptr
-                                ? insert->on_conflict && !insert->on_conflict->assignments.empty()
-                                : !std::holds_alternative<Query>(body_);
-  Subplans subplans{.locks_rows = locks_target || !usage_.row_locked_tables.empty()};
-  for (const Query* query : usage_.subqueries) {
-    const VariableRange outputs = allocate_variables(query->visible_count);
-    subplans.subqueries[query] = {plan_query(*query, outputs), outputs,
-                                  Usage(*query).is_correlated()};
-  }
-  for (const CommonTable* table : usage_.common_tables) {
-    const VariableRange outputs = allocate_variables(table->query->visible_count);
-    subplans.common_tables[table] = {
-        plan_query(*table->query, outputs),
-        table->recursive_query ? plan_query(*table->recursive_query, outputs) : Operator(),
-        outputs};
-  }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-// If the aggregates are one or two calls of min or max on indexed columns, each reads one row.
-// Otherwise returns an empty operator.
-Operator Planner::plan_extremum_lookups(const Query& query) {
-  if (query.aggregates.size() > 2) {
-    return {};
-  }
-  Operator plan;
-  for (const AggregateCall& aggregate : query.aggregates) {
-    const bool is_maximum = aggregate.call.function->name == "max";
-    if ((!is_maximum && aggregate.call.function->name != "min") || aggregate.filter) {
-      return {};
-    }
-    const Expression& argument = aggregate.call.arguments[0];
-    auto choice = find_ordered_path(
-        query, {.keys = {{&argument, is_maximum, is_maximum}}, .has_limit = true});
-    if (!choice) {
-      return {};
-    }
-    Operator lookup = Aggregate{
-        FirstNonNull{plan_table(*query.from, *std::move(choice)), &argument}, {}, {&aggregate, 1}};
-    plan = plan ? NestedLoopJoin{std::move(plan), std::move(lookup)} : std::move(lookup);
-  }
-  return plan;
-}
-
-Subplans Planner::plan_subplans() {
-  Subplans subplans;
-  for (const Query* query : usage_.subqueries) {
-    const VariableRange outputs = allocate_variables(query->visible_count);
-    subplans.subqueries[query] = {plan_query(*query, outputs), outputs,
-                                  Usage(*query).is_correlated()};
-  }
-  for (const CommonTable* table : usage_.common_tables) {
-    const VariableRange outputs = allocate_variables(table->query->visible_count);
-    subplans.common_tables[table] = {
-        plan_query(*table->query, outputs),
-        table->recursive_query ? plan_query(*table->recursive_query, outputs) : Operator(),
-        outputs};
-  }
-=======
 // Each subplan is planned before those whose costs depend on it.
 void Planner::plan_subplans() {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const Expression* any_test : usage_.any_tests) {
     if (auto hashed_test = plan_hashed_test(*any_test)) {
       plan_.subplans.hashed_tests[any_test] = *std::move(hashed_test);

@@ -5,19 +5,9 @@
 
 #include <vector>
 
-<<<<<<< HEAD
-#include "sql/executor/row_lock.h"
-#include "sql/executor/subquery.h"
-#include "sql/planner/access_path.h"
-#include "sql/planner/stored_scans.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include "sql/executor/row_lock.h"
-#include "sql/executor/subquery.h"
-#include "sql/planner/access_path.h"
-=======
 #include "sql/planner/estimator.h"
 #include "sql/planner/physical_plan.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+#include "sql/planner/stored_scans.h"
 
 namespace walshift::sql {
 
@@ -27,124 +17,22 @@ using FromItems = std::vector<const FromItem*>;
 // its cheapest Candidate for a Goal. Not thread-safe. See journal/cost-based-planner.md.
 class Planner {
  public:
-<<<<<<< HEAD
-  using FromItems = std::vector<const FromItem*>;
-
-  explicit Planner(const BoundStatement& statement)
-      : usage_(statement),
-        variable_count_(statement.variable_types.size()),
-        body_(statement.body) {}
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  using FromItems = std::vector<const FromItem*>;
-
-  explicit Planner(const BoundStatement& statement)
-      : usage_(statement), variable_count_(statement.variable_types.size()) {}
-=======
   // The arguments are those of plan_statement, and must outlive this object.
   Planner(const BoundStatement& statement, const FromItem* target, PlanInputs* inputs,
           PhysicalPlan& plan);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   const Usage& get_usage() const { return usage_; }
+  const StoredScans& get_stored_scans() const { return stored_scans_; }
   Estimator& get_estimator() { return estimator_; }
   bool locks_rows() const { return has_target_ || !usage_.row_locked_tables.empty(); }
   void record_table_scan() { plan_.scans_tables = true; }
   void check_stack_depth() const { stack_guard_.check_depth(kMaxPlannerStackSize); }
 
   VariableRange allocate_variables(size_t count);
-<<<<<<< HEAD
-
-  // The operator stores each result row in `outputs`.
-  Operator plan_query(const Query& query, VariableRange outputs);
-
-  // For UPDATE and DELETE. Joins `items`, applies `where`, and locks the rows of the tables that
-  // have locks_rows set.
-  Operator plan_locking_scan(const FromItems& items, const std::optional<Expression>& where);
-
-  Subplans plan_subplans();
-
- private:
-  struct JoinInput;
-
-  Operator plan_grouping(const Query& query);
-  Operator plan_extremum_lookups(const Query& query);
-  Operator plan_input(const Query& query, Variables& input_variables, bool& is_ordered);
-  Operator plan_outputs(const Query& query, const Variables& outputs,
-                        std::optional<VariableIndex> row_count_variable);
-
-  Operator plan_from(const FromItems& items, const std::optional<Expression>& where);
-  Operator plan_item(const FromItem& item, Conjuncts conjuncts);
-  Operator plan_source(const FromItem& item, Conjuncts conjuncts);
-  Operator add_stored_scan(Operator input, const FromItem& item);
-  Operator plan_cached_lookup(const FromItem& item, const Conjuncts& conjuncts);
-  Operator plan_index_join(const FromItem& item, const Conjuncts& conjuncts);
-  Operator plan_barrier(const FromItem& barrier, Conjuncts conjuncts, bool is_index_join);
-  Operator plan_table(const FromItem& item, AccessChoice choice);
-  Operator plan_inner_join(const FromItems& items, Conjuncts conjuncts);
-  Operator join_inputs(std::vector<JoinInput> inputs, VariableSet pending_variables,
-                       Conjuncts conjuncts);
-  bool join_group(Operator& plan, const JoinInput& source, std::vector<JoinInput>& inputs,
-                  Conjuncts& conjuncts, VariableSet& joined_variables,
-                  VariableSet& pending_variables);
-  Operator reset_results(Operator input, Conjuncts& conjuncts, const VariableSet& input_variables,
-                         const VariableSet& pending_variables);
-  Operator plan_outer_join(const FromItem& join, Conjuncts conjuncts);
-  Operator add_join(Operator left, const VariableSet& left_variables, const JoinInput& right,
-                    Conjuncts conjuncts, JoinKind kind);
-  Operator add_row_locks(Operator input, const FromItems& items,
-                         const std::optional<Expression>& where);
-  void plan_rescans(const FromItem& item, LockRows& step);
-  void collect_lock_targets(const FromItem& item, std::vector<LockTarget>& targets);
-
-  JoinInput describe_input(const FromItem& item);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-
-  // The operator stores each result row in `outputs`.
-  Operator plan_query(const Query& query, VariableRange outputs);
-
-  // Joins `items`, applies `where`, and locks the rows of the tables that have locks_rows set.
-  Operator plan_locking_scan(const FromItems& items, const std::optional<Expression>& where);
-
-  Subplans plan_subplans();
-
- private:
-  struct JoinInput;
-
-  Operator plan_grouping(const Query& query);
-  Operator plan_extremum_lookups(const Query& query);
-  Operator plan_input(const Query& query, Variables& input_variables, bool& is_ordered);
-  Operator plan_outputs(const Query& query, const Variables& outputs,
-                        std::optional<VariableIndex> row_count_variable);
-
-  Operator plan_from(const FromItems& items, const std::optional<Expression>& where);
-  Operator plan_item(const FromItem& item, Conjuncts conjuncts);
-  Operator plan_source(const FromItem& item, Conjuncts conjuncts);
-  Operator plan_cached_lookup(const FromItem& item, const Conjuncts& conjuncts);
-  Operator plan_index_join(const FromItem& item, const Conjuncts& conjuncts);
-  Operator plan_barrier(const FromItem& barrier, Conjuncts conjuncts, bool is_index_join);
-  Operator plan_table(const FromItem& item, AccessChoice choice);
-  Operator plan_inner_join(const FromItems& items, Conjuncts conjuncts);
-  Operator plan_outer_join(const FromItem& join, Conjuncts conjuncts);
-  Operator add_join(Operator left, const VariableSet& left_variables, const JoinInput& right,
-                    Conjuncts conjuncts, JoinKind kind);
-  Operator add_row_locks(Operator input, const FromItems& items,
-                         const std::optional<Expression>& where);
-  void collect_lock_targets(const FromItem& item, std::vector<LockTarget>& targets);
-
-  JoinInput describe_input(const FromItem& item);
-=======
   // Returns nullopt unless `item` is a table whose rows are locked.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::optional<VariableIndex> get_row_key_variable(const FromItem& item);
-<<<<<<< HEAD
   // See LockRows::presence_variables.
   std::optional<VariableIndex> get_presence_variable(const FromItem& item);
-  Operator mark_presence(Operator input, const FromItem& item);
-
-||||||| f3cb858 (Restore the tree of 0.2.0)
-
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   // Returns the variables that `item` sets and something reads.
   VariableSet collect_live_variables(const FromItem& item);
 
@@ -196,28 +84,15 @@ class Planner {
   PhysicalPlan& plan_;
   const bool has_target_;
   StackGuard stack_guard_;
-<<<<<<< HEAD
-  const Usage usage_;
-  const StoredScans stored_scans_ = find_stored_scans(usage_);
-  size_t variable_count_;
-  const decltype(BoundStatement::body)& body_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const Usage usage_;
-  size_t variable_count_;
-=======
   Usage usage_;
+  const StoredScans stored_scans_ = find_stored_scans(usage_);
   Estimator estimator_;
   bool is_rescanned_ = false;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   absl::flat_hash_map<const FromItem*, VariableIndex> row_key_variables_;
-<<<<<<< HEAD
   absl::flat_hash_map<const FromItem*, std::optional<VariableIndex>> presence_variables_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   absl::flat_hash_map<std::string, Candidate> item_plans_;
   absl::flat_hash_map<const Query*, Estimate> subplan_estimates_;
   absl::node_hash_map<const Expression*, std::optional<MembershipTest>> membership_tests_;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::sql
