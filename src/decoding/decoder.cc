@@ -7,7 +7,6 @@
 #include "runtime/task.h"
 #include "transaction/keys.h"
 #include "transaction/record/chunk_reader.h"
-#include "transaction/record/first_publications.h"
 #include "transaction/subscription_keys.h"
 #include "types/row_codec.h"
 
@@ -150,13 +149,7 @@ class Decoder::Implementation {
   bool prepare_transaction(const wal::Record& record, const transaction::CommitHeader& header,
                            bool has_publications) {
     uses_recorded_publications_ = false;
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    uses_recorded_publications_ = has_publications && state_.environment.is_cluster_slot;
-    state_.is_output_reusable = !has_publications;  // Else it depends on the slot's scope.
-=======
     omits_changes_ = false;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     state_.commit_catalog = nullptr;
     state_.is_output_reusable = !has_publications;  // Else it depends on the slot.
     state_.dependencies.described_table_oids.clear();
@@ -171,10 +164,6 @@ class Decoder::Implementation {
     }
     return dry_run_ &&
            plugin_->can_filter_fail(final_catalog != state_.catalog || has_publications);
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-           plugin_->can_filter_fail(final_catalog != state_.catalog || uses_recorded_publications_);
-=======
   }
 
   bool is_step_complete() const { return values_->get_read_size() >= kMaxStepValueSize; }
@@ -204,7 +193,6 @@ class Decoder::Implementation {
     }
     remaining_entries_.emplace(remaining_payload_, false);
     state_.is_output_reusable = false;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   void commit_transaction() {
@@ -221,7 +209,6 @@ class Decoder::Implementation {
     }
   }
 
-<<<<<<< HEAD
   // The snapshot of a slot lacks the rows of open transactions, so a consumer that copies a newly
   // published table from it needs them from a stream, which can be that of an older slot.
   void select_publications(const transaction::WritePublications& publications) {
@@ -234,21 +221,6 @@ class Decoder::Implementation {
       state_.commit_catalog = state_.catalog;
     }
     replace_publications(publications.encoded_changes);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  // A slot creation does not wait for open transactions, so its snapshot lacks their rows. A
-  // consumer that copies a newly published table from that snapshot needs them from a stream.
-  void select_publications(const transaction::FirstPublications& first) {
-    if (state_.environment.slot_creation_lsn > first.write_lsn) {
-      return;
-    }
-    uses_recorded_publications_ = true;
-    // Writers do not learn of the creation of a local slot.
-    if (first.has_later_slot || !state_.environment.is_cluster_slot) {
-      state_.commit_catalog = state_.catalog;
-    }
-    replace_publications(first.encoded_changes);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   void change_catalog(std::string_view encoded) {
@@ -283,24 +255,11 @@ class Decoder::Implementation {
         return;
       case EntryType::kCatalogChange:
         return change_catalog(entry.value);
-<<<<<<< HEAD
       case EntryType::kWritePublications:
         return select_publications(transaction::decode_write_publications(entry.value));
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      case EntryType::kCatalogChange: {
-        ByteReader reader(entry.value);
-        return set_catalog(state_.catalog->apply_changes(catalog::decode_changes(reader)));
-      }
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       case EntryType::kFirstPublications:
-<<<<<<< HEAD
         uses_recorded_publications_ = state_.environment.is_cluster_slot;
         [[fallthrough]];
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-        return select_publications(transaction::decode_first_publications(entry.value));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       case EntryType::kLaterPublications:
         if (uses_recorded_publications_) {
           replace_publications(entry.value);

@@ -118,16 +118,9 @@ class PgoutputPlugin final : public OutputPlugin {
                 .with_hint("Create the publication if it does not exist."));
       }
     }
-<<<<<<< HEAD
     can_filter_fail_ =
         can_publications_fail(publications_) || can_publications_fail(commit_publications_);
     erase_unpublished_descriptions();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    can_filter_fail_ = can_publications_fail(publications_, *state_.catalog);
-=======
-    can_filter_fail_ = can_publications_fail(publications_, *state_.catalog) ||
-                       can_publications_fail(commit_publications_, *state_.catalog);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   bool is_table_described(Oid table_oid) const override {
@@ -266,14 +259,7 @@ class PgoutputPlugin final : public OutputPlugin {
                            TableState{{table, publications_, state_},
                                       table.replica_identity == catalog::ReplicaIdentity::kFull})
                   .first;
-<<<<<<< HEAD
       entry->second.filter.add_publications(commit_publications_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-      if (!commit_publications_.empty()) {
-        entry->second.filter.merge({table, commit_publications_, state_});
-      }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
     return entry->second;
   }

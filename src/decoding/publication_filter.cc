@@ -13,39 +13,11 @@ Columns list_published_columns(const catalog::Table& table,
   const catalog::PublicationTable* entry = publication.find_table(table.oid);
   Columns columns;
   for (const catalog::Column& column : table.columns) {
-    if (!column.is_dropped && (entry == nullptr || entry->columns.empty() ||
-                               std::ranges::binary_search(entry->columns, column.number))) {
+    if (entry == nullptr || entry->columns.empty()
+            ? publication.includes_by_default(column)
+            : std::ranges::binary_search(entry->columns, column.number)) {
       columns.push_back(&column);
     }
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    const catalog::PublicationTable* entry = publication->find_table(table.oid);
-    Columns columns;
-    for (const catalog::Column& column : table.columns) {
-      if (!column.is_dropped && (entry == nullptr || entry->columns.empty() ||
-                                 std::ranges::binary_search(entry->columns, column.number))) {
-        columns.push_back(&column);
-      }
-    }
-    if (result && *result != columns) {
-      return std::nullopt;
-    }
-    result = std::move(columns);
-=======
-    const catalog::PublicationTable* entry = publication->find_table(table.oid);
-    Columns columns;
-    for (const catalog::Column& column : table.columns) {
-      if (entry == nullptr || entry->columns.empty()
-              ? publication->includes_by_default(column)
-              : std::ranges::binary_search(entry->columns, column.number)) {
-        columns.push_back(&column);
-      }
-    }
-    if (result && *result != columns) {
-      return std::nullopt;
-    }
-    result = std::move(columns);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   return columns;
 }
@@ -59,31 +31,10 @@ bool is_permanent_error(const Error& error) {
 
 }  // namespace
 
-<<<<<<< HEAD
 bool can_publications_fail(std::span<const catalog::Publication* const> publications) {
   return std::ranges::any_of(publications, [](const catalog::Publication* publication) {
     return std::ranges::any_of(publication->tables, [](const catalog::PublicationTable& entry) {
       return !entry.row_filter.empty();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-bool can_publications_fail(std::span<const catalog::Publication* const> publications,
-                           const catalog::Catalog& catalog) {
-  return std::ranges::any_of(publications, [&](const catalog::Publication* publication) {
-    return std::ranges::any_of(publication->tables, [&](const catalog::PublicationTable& entry) {
-      const catalog::Table* table = catalog.find_table(entry.table_oid);
-      return !entry.row_filter.empty() || (!entry.columns.empty() && table != nullptr &&
-                                           !find_published_columns(*table, publications));
-=======
-bool can_publications_fail(std::span<const catalog::Publication* const> publications,
-                           const catalog::Catalog& catalog) {
-  return std::ranges::any_of(publications, [&](const catalog::Publication* publication) {
-    if (publication->has_generated_columns != publications[0]->has_generated_columns) {
-      return true;
-    }
-    return std::ranges::any_of(publication->tables, [&](const catalog::PublicationTable& entry) {
-      const catalog::Table* table = catalog.find_table(entry.table_oid);
-      return !entry.row_filter.empty() || (!entry.columns.empty() && table != nullptr &&
-                                           !find_published_columns(*table, publications));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     });
   });
 }
@@ -144,14 +95,6 @@ void PublicationFilter::report_filter_error(const Error& error) {
                                  format_table_name(), error.get_message())
                                .with_detail("Each row for which it fails is sent."));
   }
-}
-
-void PublicationFilter::merge(PublicationFilter other) {
-  std::ranges::move(other.rules_, std::back_inserter(rules_));
-  Columns columns;
-  std::ranges::set_union(columns_, other.columns_, std::back_inserter(columns));
-  columns_ = std::move(columns);
-  covers_identity_ |= other.covers_identity_;
 }
 
 bool PublicationFilter::publishes_truncation() const {

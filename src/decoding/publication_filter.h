@@ -19,9 +19,6 @@ class PublicationFilter {
   // Also publishes what `publications` do.
   void add_publications(std::span<const catalog::Publication* const> publications);
 
-  // Also publishes the rows and columns of `other`, a filter of the same table.
-  void merge(PublicationFilter other);
-
   const std::vector<const catalog::Column*>& get_columns() const { return columns_; }
   bool publishes_truncation() const;
 

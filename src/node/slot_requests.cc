@@ -156,19 +156,11 @@ void SlotService::release_slot(Scope scope, slot::SessionId session, const std::
 
 // Other nodes do not know this node's local slots, and can give a cluster slot the same name.
 // Guessing which one a consumer means could skip transactions.
-<<<<<<< HEAD
 Scope SlotService::resolve_scope(SlotUser user, const std::string& name) const {
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   if (user.chosen_scope && state_machine_.was_name_ambiguous(name)) {
     return *user.chosen_scope;  // A repeated drop must not remove the other slot.
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-Scope SlotService::resolve_scope(const std::string& name) const {
-  const std::lock_guard lock(mutex_);
-=======
-Scope SlotService::resolve_scope(const std::string& name) const {
-  const LockGuard lock(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (state_machine_.get_slot_set(Scope::kLocal).find_slot(name) == nullptr) {
     return Scope::kCluster;
   }
@@ -247,21 +239,7 @@ void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if
   // Once the drop has waited for a slot, it applies to no later one of that name.
   Lsn creation_limit_lsn = kInvalidLsn;
   while (true) {
-<<<<<<< HEAD
     const Scope scope = resolve_scope(user, name);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    std::unique_lock lock(mutex_);
-    const Scope scope = state_machine_.get_slot_set(Scope::kLocal).find_slot(name) != nullptr
-                            ? Scope::kLocal
-                            : Scope::kCluster;
-    lock.unlock();
-=======
-    UniqueLock lock(mutex_);
-    const Scope scope = state_machine_.get_slot_set(Scope::kLocal).find_slot(name) != nullptr
-                            ? Scope::kLocal
-                            : Scope::kCluster;
-    lock.unlock();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     runtime::check_interrupts();
     const TimePoint start_time = get_monotonic_time();
     const Term term = replicator_.get_status().leadership.term;
@@ -296,7 +274,7 @@ void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if
 // is about to be revoked, so that a consumer can continue in another session without retrying.
 bool SlotService::wait_for_release(const slot::Result& result, bool is_unlimited) {
   const auto is_unreachable_holder = [&](const replication::PeerStatus& peer) {
-    const std::lock_guard lock(mutex_);
+    const LockGuard lock(mutex_);
     return peer.id == result.slot.get_active_session().node_id && are_sessions_lost_unlocked(peer);
   };
   if (result.outcome != Outcome::kInUse) {
@@ -397,7 +375,7 @@ bool SlotService::admit_consumer() {
       (!is_isolated() && wait_for_primary(make_deadline(kLoginTimeout)))) {
     return true;
   }
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   // A login does not name its slot, so the node refuses one login for each consumer that it has
   // sent away. If another client gets that refusal, both try again.
   const bool is_redirected = redirected_consumer_count_ > 0 && redirected_consumer_count_-- > 0;
@@ -546,14 +524,10 @@ void SlotService::Acquisition::release_wal() {
 
 void SlotService::expire_reader_holds_unlocked(bool is_disk_short) {
   for (auto& [acquisition, reader_hold] : reader_holds_) {
-<<<<<<< HEAD
+    assume_held(acquisition->service_.mutex_);  // It is mutex_.
     if (acquisition->has_progress_.exchange(false) && !is_disk_short) {
       reader_hold.expiry_time = kNoDeadline;
     }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-    assume_held(acquisition->service_.mutex_);  // It is mutex_.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     if (const slot::Slot* slot = acquisition->find_held_slot_unlocked();
         slot == nullptr || !slot->is_valid()) {
       reader_hold.expiry_time =

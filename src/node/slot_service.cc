@@ -4,13 +4,7 @@
 
 #include "common/arithmetic.h"
 #include "common/log.h"
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include "node/disk_space.h"
-=======
-#include "node/disk_space.h"
 #include "transaction/apply/value_reclaimer.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "transaction/database.h"
 #include "wal/wal.h"
 
@@ -41,14 +35,11 @@ constexpr Duration kMemberWaitTimeout = 30s;
 // Invalidating a slot that lags less than this would free next to nothing.
 constexpr uint64_t kMinimumReclaimableSize = uint64_t{32} << 20;
 
-<<<<<<< HEAD
 // While this file exists, a slot may lack WAL that the node has discarded for lack of space.
 constexpr std::string_view kDiscardMarkerName = "slot_wal_discarded";
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+
 // Exceeds the 10 s between the confirmations of a working consumer.
 constexpr Duration kValueConfirmationTimeout = 15s;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 std::optional<Lsn> get_end_lsn(const wal::AppendResult& result) {
   return result.status == wal::AppendStatus::kAppended ? std::optional(result.end_lsn)
@@ -173,20 +164,8 @@ void SlotService::wait_for_current_state() {
 }
 
 void SlotService::remove_unused_counters_unlocked() {
-<<<<<<< HEAD
-  std::erase_if(counters_,
-                [this](const auto& entry) { return !state_machine_.has_slot(entry.first); });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::erase_if(counters_, [this](const auto& entry) {
-    return state_machine_.get_slot_set(slot::Scope::kCluster).find_slot(entry.first) == nullptr &&
-           state_machine_.get_slot_set(slot::Scope::kLocal).find_slot(entry.first) == nullptr;
-  });
-=======
-  std::erase_if(counters_, [this](const auto& entry) REQUIRES(mutex_) {
-    return state_machine_.get_slot_set(slot::Scope::kCluster).find_slot(entry.first) == nullptr &&
-           state_machine_.get_slot_set(slot::Scope::kLocal).find_slot(entry.first) == nullptr;
-  });
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  std::erase_if(counters_, [this](const auto& entry)
+                               REQUIRES(mutex_) { return !state_machine_.has_slot(entry.first); });
 }
 
 void SlotService::on_leadership_changed(const replication::Leadership& leadership) {
@@ -215,7 +194,7 @@ void SlotService::prepare_checkpoint() {
 
 // A creation that has failed with its node keeps rich mode on until the primary revokes it.
 void SlotService::wait_for_remote_creations(TimePoint deadline) {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   const Lsn applied_lsn = get_applied_lsn();
   const auto is_unfinished = [&](const auto& entry) {
     const slot::Slot& slot = entry.second;
@@ -264,6 +243,9 @@ void SlotService::run_maintenance() {
   if (is_discard_complete) {
     std::filesystem::remove(options_.directory / kDiscardMarkerName);
   }
+  if (space.available_size < space.reserve_size) {
+    database_.get_value_reclaimer().request_compaction();
+  }
   save_local_slots();
 }
 
@@ -299,7 +281,7 @@ void SlotService::discard_backlog_wal(const DiskSpace& space) {
   } catch (const Error& error) {
     log_warning("{}", error.what());  // Only the discard can free space.
   }
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   discarded_lsn_ = std::max(discarded_lsn_.load(), state_machine_.get_restart_lsn(segment_end_lsn));
 }
 
@@ -320,37 +302,16 @@ slot::Limits SlotService::compute_limits(const DiskSpace& space) {
     limits.idle_timeout = configured.idle_timeout;
   }
   if (configured.max_wal_keep_size) {
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    limits.minimum_restart_lsn = subtract_saturating(applied_lsn, *configured.max_wal_keep_size);
-  }
-  if (const DiskSpace space = get_disk_space(options_.directory);
-      space.available_size < space.reserve_size) {
-    const Lsn required_lsn =
-        wal_.get_retention().get_oldest_lsn() + (space.reserve_size - space.available_size);
-=======
-    limits.minimum_restart_lsn = subtract_saturating(applied_lsn, *configured.max_wal_keep_size);
-  }
-  const Lsn overdue_value_lsn = find_overdue_value_lsn();
-  if (const DiskSpace space = get_disk_space(options_.directory);
-      space.available_size < space.reserve_size) {
-    const Lsn required_lsn =
-        wal_.get_retention().get_oldest_lsn() + (space.reserve_size - space.available_size);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     limits.minimum_restart_lsn =
         std::max(limits.minimum_restart_lsn,
-<<<<<<< HEAD
                  subtract_saturating(applied_lsn, *configured.max_wal_keep_size));
-||||||| f3cb858 (Restore the tree of 0.2.0)
-                 std::min(required_lsn, subtract_saturating(applied_lsn, kMinimumReclaimableSize)));
-=======
-                 std::min(required_lsn, subtract_saturating(applied_lsn, kMinimumReclaimableSize)));
-    limits.minimum_confirmed_lsn = overdue_value_lsn;
-    database_.get_value_reclaimer().request_compaction();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   limits.minimum_restart_lsn =
       std::max(limits.minimum_restart_lsn, compute_disk_limit(space, applied_lsn));
+  if (const Lsn overdue_value_lsn = find_overdue_value_lsn();
+      space.available_size < space.reserve_size) {
+    limits.minimum_confirmed_lsn = overdue_value_lsn;
+  }
   if (!lacks_slot_wal()) {
     is_slot_wal_verified_ = true;
   } else if (!try_restore_slot_wal(status.leadership, available_duration)) {
@@ -372,7 +333,6 @@ slot::Limits SlotService::compute_limits(const DiskSpace& space) {
   return limits;
 }
 
-<<<<<<< HEAD
 // A peer that has restarted cannot log its join until it has caught up, which a reseed delays.
 bool SlotService::are_sessions_lost_unlocked(const replication::PeerStatus& peer) const {
   return !peer.is_reachable || peer.incarnation != state_machine_.get_applied_incarnation(peer.id);
@@ -386,8 +346,8 @@ bool SlotService::is_isolated() const {
   // The maintenance notices a new primary only at its next run.
   return get_monotonic_time() >= isolation_time_.load() &&
          !has_primary(replicator_.get_status().leadership);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+}
+
 // A DELETE or a DROP TABLE can make a slot retain many external values with hardly any WAL. Returns
 // the commit that retired the oldest of them if a slot has not confirmed it for long, or
 // kInvalidLsn.
@@ -407,7 +367,8 @@ Lsn SlotService::find_overdue_value_lsn() {
 
 // A new slot starts at or after the applied LSN, or where an existing slot is.
 void SlotService::release_values_unlocked() {
-  Lsn lsn = std::min(state_machine_.get_minimum_confirmed_lsn(), get_applied_lsn());
+  Lsn lsn = std::min(std::max(state_machine_.get_minimum_confirmed_lsn(), discarded_lsn_.load()),
+                     get_applied_lsn());
   const TimePoint now = get_monotonic_time();
   for (const auto& [acquisition, reader_hold] : reader_holds_) {
     if (now < reader_hold.expiry_time) {
@@ -415,7 +376,6 @@ void SlotService::release_values_unlocked() {
     }
   }
   database_.get_value_reclaimer().release_values(lsn);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 // Returns for how long consumers have been able to use the slots.
@@ -442,7 +402,7 @@ bool SlotService::lacks_slot_wal() const {
 
 bool SlotService::has_standby_with_slot_wal() const {
   const replication::Status status = replicator_.get_status();
-  const std::lock_guard lock(mutex_);
+  const LockGuard lock(mutex_);
   const Lsn oldest_lsn = wal_.get_retention().get_oldest_lsn();
   Lsn standby_lsn = kMaxLsn;
   for (const replication::PeerStatus& peer : status.peers) {
@@ -476,7 +436,7 @@ bool SlotService::is_waiting_for_members() const {
 
 // A standby below its reserve invalidates the cluster slots for every node.
 void SlotService::check_standby_disk_space(uint64_t logged_size) const {
-  if (const std::lock_guard lock(mutex_);
+  if (const LockGuard lock(mutex_);
       logged_size < kMinimumReclaimableSize / 2 ||
       !state_machine_.get_slot_set(slot::Scope::kCluster).has_valid_slot()) {
     return;
@@ -520,24 +480,12 @@ bool SlotService::try_restore_slot_wal(const replication::Leadership& leadership
 
 void SlotService::save_local_slots() {
   runtime::run_blocking([this] {
-<<<<<<< HEAD
-    const std::lock_guard file_lock(file_mutex_);
-    std::unique_lock lock(mutex_);
-    const auto update_retention = [this] {
-      retention_hold_->advance_to(std::min(
-          std::max(state_machine_.get_retained_lsn(), discarded_lsn_.load()), get_applied_lsn()));
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    const std::lock_guard file_lock(file_mutex_);
-    std::unique_lock lock(mutex_);
-    const auto update_retention = [this] {
-      retention_hold_->advance_to(std::min(state_machine_.get_retained_lsn(), get_applied_lsn()));
-=======
     const LockGuard file_lock(file_mutex_);
     UniqueLock lock(mutex_);
     const auto update_retention = [this]() REQUIRES(mutex_) {
-      retention_hold_->advance_to(std::min(state_machine_.get_retained_lsn(), get_applied_lsn()));
+      retention_hold_->advance_to(std::min(
+          std::max(state_machine_.get_retained_lsn(), discarded_lsn_.load()), get_applied_lsn()));
       release_values_unlocked();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     };
     // Also before the write, which fails on a full disk.
     update_retention();

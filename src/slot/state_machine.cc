@@ -42,16 +42,6 @@ std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limit
   return commands;
 }
 
-std::map<std::string, Lsn> get_restart_lsns(const SlotSet& slots) {
-  std::map<std::string, Lsn> lsns;
-  for (const auto& [name, slot] : slots.get_slots()) {
-    if (slot.needs_wal()) {
-      lsns.emplace(name, slot.restart_lsn);
-    }
-  }
-  return lsns;
-}
-
 }  // namespace
 
 auto StateMachine::get_replicated_fields(auto& self) {
@@ -113,13 +103,7 @@ Lsn StateMachine::get_restart_lsn(Lsn applied_lsn) const {
 
 SlotPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
   return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn,
-<<<<<<< HEAD
           cluster_version_ >= kFormatVersion3};
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn};
-=======
-          cluster_version_ == kFormatVersion1 ? kInvalidLsn : lsn};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void StateMachine::complete_request(Request request, const Result& result) {
@@ -476,6 +460,17 @@ std::string StateMachine::encode_local_state(const SlotSet& slots) const {
                        std::max({cluster_version_, restored_local_version_, required_version}));
 }
 
+// Lowers each entry of `positions` to the current position of its local slot.
+void StateMachine::retain_local_positions(SavedPositions& positions) const {
+  for (const auto& [name, slot] : local_slots_.get_slots()) {
+    if (slot.needs_wal()) {
+      SavedPosition& position = positions[name];
+      position.restart_lsn = std::min(position.restart_lsn, slot.restart_lsn);
+      position.confirmed_lsn = std::min(position.confirmed_lsn, slot.confirmed_lsn);
+    }
+  }
+}
+
 std::optional<std::string> StateMachine::begin_local_save() {
   std::string bytes = encode_local_state(local_slots_);
   if (bytes == saved_local_slots_) {
@@ -483,41 +478,22 @@ std::optional<std::string> StateMachine::begin_local_save() {
   }
   // If the write fails, either version can be on disk.
   saved_local_slots_.clear();
-<<<<<<< HEAD
-  saving_restart_lsns_ = get_restart_lsns(local_slots_);
-  for (const auto& [name, lsn] : saving_restart_lsns_) {
-    Lsn& saved_lsn = saved_restart_lsns_.try_emplace(name, lsn).first->second;
-    saved_lsn = std::min(saved_lsn, lsn);
-  }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  saving_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
-  saved_restart_lsn_ = std::min(saved_restart_lsn_, saving_restart_lsn_);
-=======
-  saving_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
-  saved_restart_lsn_ = std::min(saved_restart_lsn_, saving_restart_lsn_);
-  saving_confirmed_lsn_ = local_slots_.get_minimum_confirmed_lsn();
-  saved_confirmed_lsn_ = std::min(saved_confirmed_lsn_, saving_confirmed_lsn_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  saving_positions_.clear();
+  retain_local_positions(saving_positions_);
+  retain_local_positions(saved_positions_);
   return bytes;
 }
 
 void StateMachine::finish_local_save(std::string bytes) {
   saved_local_slots_ = std::move(bytes);
-<<<<<<< HEAD
-  saved_restart_lsns_ = std::move(saving_restart_lsns_);
+  saved_positions_ = std::move(saving_positions_);
 }
 
 void StateMachine::abort_local_save() {
-  std::erase_if(saved_restart_lsns_, [this](const auto& entry) {
+  std::erase_if(saved_positions_, [this](const auto& entry) {
     const Slot* slot = local_slots_.find_slot(entry.first);
     return slot == nullptr || !slot->needs_wal();
   });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  saved_restart_lsn_ = saving_restart_lsn_;
-=======
-  saved_restart_lsn_ = saving_restart_lsn_;
-  saved_confirmed_lsn_ = saving_confirmed_lsn_;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_lsn,
@@ -526,20 +502,14 @@ void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_ls
   restored_local_version_ =
       codec::decode_into(bytes, get_local_fields(*this, local_slots_), "the local slots");
   saved_local_slots_ = bytes;
-<<<<<<< HEAD
-  saved_restart_lsns_ = get_restart_lsns(local_slots_);
+  saved_positions_.clear();
+  retain_local_positions(saved_positions_);
   // The creation of a cluster slot that came with a seed or predates an upgrade is not replayed.
   for (const auto& [name, slot] : cluster_slots_.get_slots()) {
     if (slot.state == State::kReady && local_slots_.find_slot(name) != nullptr) {
       ambiguous_names_.try_emplace(name, applied_lsn_);
     }
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  saved_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
-=======
-  saved_restart_lsn_ = local_slots_.get_minimum_restart_lsn();
-  saved_confirmed_lsn_ = local_slots_.get_minimum_confirmed_lsn();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   apply_local_command({.operation = Operation::kRevokeNode,
                        .session = {node_id_},
                        .time = environment_.get_current_time()});
@@ -571,15 +541,19 @@ uint64_t StateMachine::get_applied_incarnation(NodeId node_id) const {
 Lsn StateMachine::get_retained_lsn() const {
   Lsn minimum = std::min({cluster_slots_.get_minimum_restart_lsn(),
                           local_slots_.get_minimum_restart_lsn(), get_restart_lsn(kMaxLsn)});
-  for (const auto& [name, lsn] : saved_restart_lsns_) {
-    minimum = std::min(minimum, lsn);
+  for (const auto& [name, position] : saved_positions_) {
+    minimum = std::min(minimum, position.restart_lsn);
   }
   return minimum;
 }
 
 Lsn StateMachine::get_minimum_confirmed_lsn() const {
-  return std::min({cluster_slots_.get_minimum_confirmed_lsn(),
-                   local_slots_.get_minimum_confirmed_lsn(), saved_confirmed_lsn_});
+  Lsn minimum = std::min(cluster_slots_.get_minimum_confirmed_lsn(),
+                         local_slots_.get_minimum_confirmed_lsn());
+  for (const auto& [name, position] : saved_positions_) {
+    minimum = std::min(minimum, position.confirmed_lsn);
+  }
+  return minimum;
 }
 
 std::string StateMachine::encode_state_for_tests() const {

@@ -52,8 +52,8 @@ struct Limits {
   Lsn minimum_restart_lsn = kInvalidLsn;  // Slots that need older WAL are invalidated.
   Duration idle_timeout{};                // Zero disables it.
   std::vector<NodeId> lost_node_ids;      // Nodes whose sessions count as ended.
-  Lsn minimum_confirmed_lsn =
-      kInvalidLsn;  // Slots that need older external values are invalidated.
+  // Slots that need older external values are invalidated.
+  Lsn minimum_confirmed_lsn = kInvalidLsn;
 };
 
 // Owns one node's WAL level and slots. Cluster slots change only when a committed record is
@@ -172,6 +172,13 @@ class StateMachine {
     Completion completion;
   };
 
+  // What a local slot needs if the node restarts with the stored file.
+  struct SavedPosition {
+    Lsn restart_lsn = kMaxLsn;
+    Lsn confirmed_lsn = kMaxLsn;
+  };
+  using SavedPositions = std::map<std::string, SavedPosition>;  // By slot name.
+
   // The primary's progress through the mode switch, in order.
   enum class Phase {
     kLean,
@@ -194,6 +201,7 @@ class StateMachine {
   static auto get_replicated_fields(auto& self);
   static auto get_local_fields(auto& self, auto& slots);
   std::string encode_local_state(const SlotSet& slots) const;
+  void retain_local_positions(SavedPositions& positions) const;
   Invalidation get_storable_invalidation(Invalidation invalidation) const;
 
   void start_leading();

@@ -8,12 +8,8 @@
 #include <array>
 #include <set>
 
-<<<<<<< HEAD
-#include "slot/slot.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "runtime/task.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+#include "slot/slot.h"
 
 namespace walshift::server {
 namespace {

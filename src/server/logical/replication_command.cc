@@ -49,16 +49,8 @@ void execute_create_slot(Session& session, const ReplicationCommand& command) {
   const auto use_snapshot = [&](const transaction::SnapshotPtr& snapshot) {
     if (command.snapshot_action == SnapshotAction::kExport) {
       exported = session.get_node().get_database().export_snapshot(snapshot);
-<<<<<<< HEAD
     } else {
-      session.get_transaction().import_snapshot(snapshot);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    } else if (command.snapshot_action == SnapshotAction::kUse) {
-      session.get_transaction().import_snapshot(snapshot);
-=======
-    } else if (command.snapshot_action == SnapshotAction::kUse) {
       session.get_transaction().get_visibility().import_snapshot(snapshot);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
   };
   node::SlotCreation creation{
@@ -123,17 +115,11 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
       protocol::write_command_complete(session.get_connection().get_output(), "COPY 0");
       return "START_REPLICATION";
     case Kind::kBackup:
-<<<<<<< HEAD
       // A backup has the password verifiers.
       sql::Authorizer(*session.get_node().get_database().get_catalog(),
                       session.get_status().user_oid)
           .check_superuser("take a backup");
-      send_backup(session);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      send_backup(session);
-=======
       send_backup(session, command.known_fingerprints);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       return "WALSHIFT_BACKUP";
     case Kind::kIdentifySystem:
       break;

@@ -81,12 +81,7 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
           .wal = &session.get_node().get_wal(),
           .store = &session.get_node().get_database().get_store(),
           .is_cluster_slot = acquisition_.get_slot().scope == slot::Scope::kCluster,
-<<<<<<< HEAD
           .slot_start_lsn = acquisition_.get_slot().start_lsn,
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-          .slot_creation_lsn = acquisition_.get_slot().creation_lsn,
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
           .read_limiter = &cursor_.get_memory(),
           .spill_directory = &session.get_node().get_database().get_spill_directory(),
           .search_path = session.get_search_path(),

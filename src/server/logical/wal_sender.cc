@@ -76,28 +76,15 @@ void send_final_output(runtime::Transport& transport, QueuedOutput& output, cons
 
 std::vector<std::string> describe_output_format(const std::string& plugin_name,
                                                 const decoding::PluginOptions& options,
-<<<<<<< HEAD
                                                 Session& session) {
   const Settings& settings = session.get_settings();
   // The text of search_path can contain "$user".
   std::vector<std::string> format = session.get_search_path();
-  format.insert(format.begin(),
-                {plugin_name, settings.get_text(Setting::kTimeZone),
-                 settings.get_text(Setting::kExtraFloatDigits), std::to_string(format.size())});
-||||||| f3cb858 (Restore the tree of 0.2.0)
-                                                const Settings& settings) {
-  std::vector<std::string> format = {plugin_name, settings.get_text(Setting::kTimeZone),
-                                     settings.get_text(Setting::kExtraFloatDigits),
-                                     settings.get_text(Setting::kSearchPath)};
-=======
-                                                const Settings& settings) {
-  std::vector<std::string> format = {plugin_name,
-                                     settings.get_text(Setting::kTimeZone),
-                                     settings.get_text(Setting::kExtraFloatDigits),
-                                     settings.get_text(Setting::kDateStyle),
-                                     settings.get_text(Setting::kIntervalStyle),
-                                     settings.get_text(Setting::kSearchPath)};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  format.insert(
+      format.begin(),
+      {plugin_name, settings.get_text(Setting::kTimeZone),
+       settings.get_text(Setting::kExtraFloatDigits), settings.get_text(Setting::kDateStyle),
+       settings.get_text(Setting::kIntervalStyle), std::to_string(format.size())});
   for (const auto& [name, value] : options) {
     format.push_back(name);
     format.push_back(value ? "=" + *value : "");
