@@ -22,158 +22,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-<<<<<<< HEAD
-constexpr std::string_view kManifestFileName = "backup_manifest";
-constexpr uint32_t kManifestFormatVersion = 1;
-constexpr size_t kChecksumChunkSize = size_t{1} << 20;
-
-struct ManifestEntry {
-  Path relative_path;
-  uint64_t size = 0;
-  uint64_t checksum = 0;
-};
-
-// Returns the checksum of the file, and passes each chunk with its offset to `consume_chunk`.
-uint64_t scan_file(const Path& path,
-                   const std::function<void(uint64_t, std::string_view)>& consume_chunk) {
-  const File file(path, File::Mode::kRead);
-  std::string buffer(kChecksumChunkSize, '\0');
-  uint64_t checksum = 0;
-  uint64_t offset = 0;
-  while (const size_t size = file.read_at(offset, buffer.data(), buffer.size())) {
-    checksum = compute_checksum({buffer.data(), size}, checksum);
-    consume_chunk(std::exchange(offset, offset + size), {buffer.data(), size});
-  }
-  return checksum;
-}
-
-// Ignores errors, because it runs while another one is being reported.
-void remove_contents(const Path& directory) {
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
-    fs::remove_all(entry, error);
-  }
-}
-
-// Syncs the files first, because the manifest states that the backup is complete.
-void write_manifest(const Path& directory) {
-  std::string payload;
-  ByteWriter writer(payload);
-  for (const auto& [relative_path, size] : replication::list_file_sizes(directory)) {
-    const Path path = directory / relative_path;
-    File(path, File::Mode::kRead).sync();
-    sync_directory(path.parent_path());
-    writer.write_string(relative_path.native());
-    writer.write_varint(size);
-    writer.write_fixed(scan_file(path, [](uint64_t, std::string_view) {}));
-  }
-  write_state_file(directory / kManifestFileName, kManifestFormatVersion, payload);
-}
-
-Error make_damage_error(const Path& path, std::string_view cause) {
-  return Error(sql_state::kDataCorrupted, "the backup is damaged: \"{}\" {}", path.native(), cause)
-      .with_hint("Restore another backup, or another copy of this one.");
-}
-
-// Also checks the presence and size of each file, which takes no time compared with the copy.
-std::vector<ManifestEntry> read_manifest(const Path& directory) {
-  const auto payload = read_state_file(directory / kManifestFileName, kManifestFormatVersion);
-  if (!payload) {
-    throw Error(sql_state::kUndefinedFile, "\"{}\" is not a complete backup: it has no {}",
-                directory.native(), kManifestFileName);
-  }
-  std::vector<ManifestEntry> entries;
-  for (ByteReader reader(*payload); !reader.is_at_end();) {
-    const ManifestEntry entry{reader.read_string(), reader.read_varint(),
-                              reader.read_fixed<uint64_t>()};
-    replication::check_seed_path(entry.relative_path);
-    const Path path = directory / entry.relative_path;
-    if (!fs::is_regular_file(path)) {
-      throw make_damage_error(path, "is missing");
-    }
-    if (const uint64_t size = fs::file_size(path); size != entry.size) {
-      throw make_damage_error(path, fmt::format("has {} bytes, expected {}", size, entry.size));
-    }
-    entries.push_back(entry);
-  }
-  return entries;
-}
-
-||||||| f3cb858 (Restore the tree of 0.2.0)
-constexpr std::string_view kManifestFileName = "backup_manifest";
-constexpr uint32_t kManifestFormatVersion = 1;
-constexpr size_t kChecksumChunkSize = size_t{1} << 20;
-
-struct ManifestEntry {
-  Path relative_path;
-  uint64_t size = 0;
-  uint64_t checksum = 0;
-};
-
-// Returns the checksum of the file, and passes each chunk with its offset to `consume_chunk`.
-uint64_t scan_file(const Path& path,
-                   const std::function<void(uint64_t, std::string_view)>& consume_chunk) {
-  const File file(path, File::Mode::kRead);
-  std::string buffer(kChecksumChunkSize, '\0');
-  uint64_t checksum = 0;
-  uint64_t offset = 0;
-  while (const size_t size = file.read_at(offset, buffer.data(), buffer.size())) {
-    checksum = compute_checksum({buffer.data(), size}, checksum);
-    consume_chunk(std::exchange(offset, offset + size), {buffer.data(), size});
-  }
-  return checksum;
-}
-
-// Ignores errors, because it runs while another one is being reported.
-void remove_contents(const Path& directory) {
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
-    fs::remove_all(entry, error);
-  }
-}
-
-void write_manifest(const Path& directory) {
-  std::string payload;
-  ByteWriter writer(payload);
-  for (const auto& [relative_path, size] : replication::list_file_sizes(directory)) {
-    writer.write_string(relative_path.native());
-    writer.write_varint(size);
-    writer.write_fixed(scan_file(directory / relative_path, [](uint64_t, std::string_view) {}));
-  }
-  write_state_file(directory / kManifestFileName, kManifestFormatVersion, payload);
-}
-
-Error make_damage_error(const Path& path, std::string_view cause) {
-  return Error(sql_state::kDataCorrupted, "the backup is damaged: \"{}\" {}", path.native(), cause)
-      .with_hint("Restore another backup, or another copy of this one.");
-}
-
-// Also checks the presence and size of each file, which takes no time compared with the copy.
-std::vector<ManifestEntry> read_manifest(const Path& directory) {
-  const auto payload = read_state_file(directory / kManifestFileName, kManifestFormatVersion);
-  if (!payload) {
-    throw Error(sql_state::kUndefinedFile, "\"{}\" is not a complete backup: it has no {}",
-                directory.native(), kManifestFileName);
-  }
-  std::vector<ManifestEntry> entries;
-  for (ByteReader reader(*payload); !reader.is_at_end();) {
-    const ManifestEntry entry{reader.read_string(), reader.read_varint(),
-                              reader.read_fixed<uint64_t>()};
-    replication::check_seed_path(entry.relative_path);
-    const Path path = directory / entry.relative_path;
-    if (!fs::is_regular_file(path)) {
-      throw make_damage_error(path, "is missing");
-    }
-    if (const uint64_t size = fs::file_size(path); size != entry.size) {
-      throw make_damage_error(path, fmt::format("has {} bytes, expected {}", size, entry.size));
-    }
-    entries.push_back(entry);
-  }
-  return entries;
-}
-
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 // Returns the end of the backup's WAL.
 Lsn download_seed(SqlConnection& connection, const Path& directory) {
   uint64_t checksum = 0;
@@ -200,132 +48,9 @@ Lsn download_seed(SqlConnection& connection, const Path& directory) {
     throw Error(sql_state::kDataCorrupted, "the backup was corrupted in transit");
   }
   replication::install_seed(directory);
-  node::check_recovery_files(directory);  // A source of release 0.2.0 does not.
   return end_lsn;
 }
 
-<<<<<<< HEAD
-void copy_files(const std::vector<ManifestEntry>& entries, const Path& backup_directory,
-                const Path& node_directory) {
-  uint64_t total_size = 0;
-  for (const ManifestEntry& entry : entries) {
-    total_size += entry.size;
-  }
-  ProgressBar progress_bar(total_size);
-  for (const ManifestEntry& entry : entries) {
-    const Path source_path = backup_directory / entry.relative_path;
-    const Path target_path = node_directory / entry.relative_path;
-    fs::create_directories(target_path.parent_path());
-    File target(target_path, File::Mode::kOverwrite);
-    const uint64_t checksum = scan_file(source_path, [&](uint64_t offset, std::string_view chunk) {
-      target.write_at(offset, chunk);
-      progress_bar.add_bytes(chunk.size());
-    });
-    if (checksum != entry.checksum) {
-      throw make_damage_error(source_path, "has a wrong checksum");
-    }
-    target.sync();
-    sync_directory(target_path.parent_path());
-  }
-}
-
-// Turns the copy in the first node's directory into the first primary of the cluster of `nodes`.
-void adopt_data(std::vector<NodeLayout> nodes) {
-  const server::Configuration& first = nodes.front().configuration;
-  const node::Checkpoint checkpoint = node::read_control(first.data_directory).value().checkpoint;
-  wal::Wal wal({.directory = node::get_wal_directory(first.data_directory),
-                .redo_lsn = checkpoint.redo_lsn});
-  const consensus::Membership previous =
-      consensus::decode_membership(wal.get_term_history().get_memberships().back().payload);
-  // The WAL still has the old memberships, in which a reused id could be that of a removed node.
-  for (NodeLayout& node : nodes) {
-    for (server::MemberConfiguration& member : node.configuration.members) {
-      member.id += previous.highest_id;
-    }
-    save_node(node);
-  }
-  consensus::Membership membership =
-      consensus::make_initial_membership(server::list_members(first));
-  membership.version = previous.version + 1;
-  const NodeId node_id = membership.members.front().id;
-
-  const Term term = wal.get_insert_position().term + 1;
-  const slot::Command restore{.operation = slot::Operation::kRestore, .time = get_wall_time()};
-  wal.begin_term(term);
-  std::ignore = wal.append(wal::RecordType::kMembership,
-                           encode_membership(membership, wal.get_cluster_version()), term);
-  wal.wait_for_flush(
-      wal.append(wal::RecordType::kSlot, encode_command(restore, wal.get_cluster_version()), term)
-          .end_lsn);
-
-  node::write_control(first.data_directory, {first.system_identifier, node_id, checkpoint});
-  // The other nodes are empty, so they cannot vote until they have copied the data.
-  replication::save_vote_file(first.data_directory,
-                              {.term = term, .is_recovering = false, .is_primary_forced = true});
-}
-
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void copy_files(const std::vector<ManifestEntry>& entries, const Path& backup_directory,
-                const Path& node_directory) {
-  uint64_t total_size = 0;
-  for (const ManifestEntry& entry : entries) {
-    total_size += entry.size;
-  }
-  ProgressBar progress_bar(total_size);
-  for (const ManifestEntry& entry : entries) {
-    const Path source_path = backup_directory / entry.relative_path;
-    const Path target_path = node_directory / entry.relative_path;
-    fs::create_directories(target_path.parent_path());
-    File target(target_path, File::Mode::kOverwrite);
-    const uint64_t checksum = scan_file(source_path, [&](uint64_t offset, std::string_view chunk) {
-      target.write_at(offset, chunk);
-      progress_bar.add_bytes(chunk.size());
-    });
-    if (checksum != entry.checksum) {
-      throw make_damage_error(source_path, "has a wrong checksum");
-    }
-    target.sync();
-    sync_directory(target_path.parent_path());
-  }
-}
-
-// Turns the copy in the first node's directory into the first primary of the cluster of `nodes`.
-void adopt_data(std::vector<NodeLayout> nodes) {
-  const server::Configuration& first = nodes.front().configuration;
-  wal::Wal wal({.directory = node::get_wal_directory(first.data_directory)});
-  const consensus::Membership previous =
-      consensus::decode_membership(wal.get_term_history().get_memberships().back().payload);
-  // The WAL still has the old memberships, in which a reused id could be that of a removed node.
-  for (NodeLayout& node : nodes) {
-    for (server::MemberConfiguration& member : node.configuration.members) {
-      member.id += previous.highest_id;
-    }
-    save_node(node);
-  }
-  consensus::Membership membership =
-      consensus::make_initial_membership(server::list_members(first));
-  membership.version = previous.version + 1;
-  const NodeId node_id = membership.members.front().id;
-
-  const Term term = wal.get_insert_position().term + 1;
-  const slot::Command restore{.operation = slot::Operation::kRestore, .time = get_wall_time()};
-  wal.begin_term(term);
-  std::ignore = wal.append(wal::RecordType::kMembership,
-                           encode_membership(membership, wal.get_cluster_version()), term);
-  wal.get_flush_watermark().wait_for(
-      wal.append(wal::RecordType::kSlot, encode_command(restore, wal.get_cluster_version()), term)
-          .end_lsn);
-
-  node::write_control(first.data_directory,
-                      {first.system_identifier, node_id,
-                       node::read_control(first.data_directory).value().checkpoint});
-  // The other nodes are empty, so they cannot vote until they have copied the data.
-  replication::save_vote_file(first.data_directory,
-                              {.term = term, .is_recovering = false, .is_primary_forced = true});
-}
-
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 // Opens a copy of a node's files, which removes what a crash left unfinished. Returns the end of
 // its WAL, and throws unless a restore could replay up to there.
 Lsn recover_copy(const Path& directory, Lsn redo_lsn) {
@@ -413,7 +138,6 @@ class PreviousBackup {
       fs::create_hard_link(directory_ / path, output_directory / path);
       linked_entries[path] = entries_.at(path);
     }
-    sync_directory(node::get_store_directory(output_directory));
     return linked_entries;
   }
 
@@ -467,8 +191,10 @@ void create_backup(const std::string& dsn, const Path& output_directory,
   const BackupContents contents = write_backup(output_directory, [&] {
     previous.check_hard_links(output_directory);
     connection.execute_query(previous.format_backup_command().c_str());
-    return BackupContents{download_seed(connection, output_directory),
-                          previous.link_omitted_files(output_directory)};
+    BackupContents copy{download_seed(connection, output_directory),
+                        previous.link_omitted_files(output_directory)};
+    node::check_recovery_files(output_directory);  // A source of release 0.2.0 does not.
+    return copy;
   });
   fmt::print("The backup in \"{}\" has every commit up to LSN {}.\n", output_directory.native(),
              format_lsn(contents.end_lsn));
@@ -487,73 +213,17 @@ void create_offline_backup(const Path& node_directory, const Path& output_direct
                 node_directory.native());
   }
   // Keeps the node from starting, and throws if it runs.
-<<<<<<< HEAD
   const node::Directory source(node_directory, control->system_identifier, control->node_id,
                                node::LockHolder::kCommand);
-  const Lsn end_lsn = write_backup(
-      output_directory, [&] { return copy_stopped_node(node_directory, output_directory); });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const node::Directory source(node_directory, control->system_identifier, control->node_id);
-  const Lsn end_lsn = write_backup(
-      output_directory, [&] { return copy_stopped_node(node_directory, output_directory); });
-=======
-  const node::Directory source(node_directory, control->system_identifier, control->node_id);
   const BackupContents contents = write_backup(output_directory, [&] {
     return BackupContents{copy_stopped_node(node_directory, output_directory)};
   });
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   fmt::print(
       "The backup in \"{}\" has this node's WAL, up to LSN {}. Other nodes may have later "
       "commits.\n",
       output_directory.native(), format_lsn(contents.end_lsn));
 }
 
-<<<<<<< HEAD
-void restore_backup(const Path& backup_directory, const Path& data_directory,
-                    const ClusterOptions& options) {
-  check_directory_owner(data_directory);
-  create_directories_durably(data_directory);
-  const DirectoryLock lock(data_directory);
-  check_no_clusters(data_directory);
-  // After a failure, the empty staging directory keeps `cluster up` from creating a cluster.
-  const Path staging_directory = get_restore_directory(data_directory);
-  create_directories_durably(staging_directory);
-  remove_contents(staging_directory);
-  check_no_clusters(staging_directory);
-  const absl::Cleanup staging_remover = [&] { remove_contents(staging_directory); };
-  const std::vector<ManifestEntry> entries = read_manifest(backup_directory);
-  create_missing_clusters(staging_directory, options);
-  const std::vector<NodeLayout> nodes = load_nodes(staging_directory);
-  const server::Configuration& first = nodes.front().configuration;
-  copy_files(entries, backup_directory, first.data_directory);
-  node::check_recovery_files(first.data_directory);
-  adopt_data(nodes);
-  for (const NodeLayout& node : nodes) {
-    node::write_initialization_marker(
-        node::get_initialization_marker_path(node.configuration_path));
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void restore_backup(const Path& backup_directory, const Path& data_directory,
-                    const ClusterOptions& options) {
-  check_directory_owner(data_directory);
-  create_directories_durably(data_directory);
-  const DirectoryLock lock(data_directory);
-  check_no_clusters(data_directory);
-  // After a failure, the empty staging directory keeps `cluster up` from creating a cluster.
-  const Path staging_directory = get_restore_directory(data_directory);
-  create_directories_durably(staging_directory);
-  remove_contents(staging_directory);
-  check_no_clusters(staging_directory);
-  const absl::Cleanup staging_remover = [&] { remove_contents(staging_directory); };
-  const std::vector<ManifestEntry> entries = read_manifest(backup_directory);
-  create_missing_clusters(staging_directory, options);
-  const std::vector<NodeLayout> nodes = load_nodes(staging_directory);
-  const server::Configuration& first = nodes.front().configuration;
-  copy_files(entries, backup_directory, first.data_directory);
-  adopt_data(nodes);
-  for (const NodeLayout& node : nodes) {
-    node::write_initialization_marker(
-        node::get_initialization_marker_path(node.configuration_path));
-=======
 void prune_backups(const Path& parent_directory, size_t keep_count,
                    const std::vector<Path>& archive_directories) {
   // For each system identifier, the backups from the oldest on.
@@ -588,43 +258,7 @@ void prune_backups(const Path& parent_directory, size_t keep_count,
                  archive::remove_files_before(directory, required_lsn), format_lsn(required_lsn),
                  directory.native());
     }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
-<<<<<<< HEAD
-  sync_directory(staging_directory / first.cluster_name);
-  fs::rename(staging_directory / first.cluster_name, data_directory / first.cluster_name);
-  sync_directory(data_directory);
-  fs::remove(staging_directory);
-  sync_directory(data_directory);
-  const std::string instruction =
-      options.hosts.empty() ? "Start it with:"
-                            : fmt::format(
-                                  "Copy the directory to each host; {} needs \"{}\", which has the "
-                                  "data. Then run on each:",
-                                  nodes.front().get_host(), nodes.front().get_qualified_name());
-  fmt::print(
-      "Restored the backup into {} with system identifier {}. Its slots are invalidated.\n"
-      "{} walshift cluster up --data-directory {}{}\n",
-      nodes.front().get_qualified_name(), first.system_identifier, instruction,
-      data_directory.native(), options.hosts.empty() ? "" : " --host HOST");
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  sync_directory(staging_directory / first.cluster_name);
-  fs::rename(staging_directory / first.cluster_name, data_directory / first.cluster_name);
-  sync_directory(data_directory);
-  fs::remove(staging_directory);
-  const std::string instruction =
-      options.hosts.empty() ? "Start it with:"
-                            : fmt::format(
-                                  "Copy the directory to each host; {} needs \"{}\", which has the "
-                                  "data. Then run on each:",
-                                  nodes.front().get_host(), nodes.front().get_qualified_name());
-  fmt::print(
-      "Restored the backup into {} with system identifier {}. Its slots are invalidated.\n"
-      "{} walshift cluster up --data-directory {}{}\n",
-      nodes.front().get_qualified_name(), first.system_identifier, instruction,
-      data_directory.native(), options.hosts.empty() ? "" : " --host HOST");
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace walshift::cli

@@ -84,9 +84,13 @@ void write_manifest(const Path& directory, const Manifest& known_entries) {
   std::string payload;
   ByteWriter writer(payload);
   for (const auto& [relative_path, size] : replication::list_file_sizes(directory)) {
+    // The manifest states that the backup is complete, so the files must be durable first.
+    const Path path = directory / relative_path;
+    File(path, File::Mode::kRead).sync();
+    sync_directory(path.parent_path());
     const ManifestEntry entry = known_entries.contains(relative_path)
                                     ? known_entries.at(relative_path)
-                                    : compute_manifest_entry(directory / relative_path);
+                                    : compute_manifest_entry(path);
     writer.write_string(relative_path.native());
     writer.write_varint(entry.size);
     writer.write_fixed(entry.checksum);

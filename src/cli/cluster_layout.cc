@@ -198,6 +198,12 @@ bool NodeLayout::is_in_cluster(std::string_view name) const {
          name == configuration_path.parent_path().filename().native();
 }
 
+bool NodeLayout::has_name(std::string_view name) const {
+  const size_t slash_index = name.rfind('/');
+  return name.substr(slash_index + 1) == configuration.node_name &&
+         (slash_index == std::string_view::npos || is_in_cluster(name.substr(0, slash_index)));
+}
+
 bool NodeLayout::has_data() const { return node::has_data(configuration.data_directory); }
 
 std::string NodeLayout::get_qualified_name() const {
@@ -336,23 +342,8 @@ std::vector<NodeLayout> load_nodes(const Path& data_directory) {
 }
 
 std::vector<NodeLayout> select_nodes(std::vector<NodeLayout> nodes, std::string_view name) {
-<<<<<<< HEAD
   std::erase_if(nodes,
                 [&](const NodeLayout& node) { return !name.empty() && !node.has_name(name); });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::erase_if(nodes, [&](const NodeLayout& node) {
-    return !name.empty() && name != node.configuration.node_name &&
-           name != node.get_qualified_name();
-  });
-=======
-  const size_t slash_index = name.rfind('/');
-  std::erase_if(nodes, [&](const NodeLayout& node) {
-    const std::string& node_name = node.configuration.node_name;
-    return !name.empty() && name != node_name &&
-           !(name.substr(slash_index + 1) == node_name &&
-             node.is_in_cluster(name.substr(0, slash_index)));
-  });
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (nodes.empty()) {
     throw Error(sql_state::kUndefinedObject, "node \"{}\" does not exist", name)
         .with_hint("walshift cluster status lists the nodes.");

@@ -42,9 +42,9 @@ struct NodeLayout {
 
   // Returns "CLUSTER/NODE", with the short name.
   std::string get_qualified_name() const;
-  bool has_name(std::string_view name) const {
-    return name == configuration.node_name || name == get_qualified_name();
-  }
+
+  // Returns whether `name` is "NODE" or "CLUSTER/NODE", with either name of the cluster.
+  bool has_name(std::string_view name) const;
 
   std::string get_host() const;
 

@@ -81,22 +81,20 @@ void demote_primary(const Path& data_directory, const Nodes& cluster, const Node
   switch_primary(data_directory, successor->get_qualified_name());
 }
 
-<<<<<<< HEAD
-// Returns when the node answers queries, and throws if it exits, a problem blocks it, or the
-// cluster has no primary. Does not start a node that is running. Releases `lock` once the node
-// runs.
-void start_node(const Nodes& cluster, const NodeLayout& node, std::optional<DirectoryLock>& lock) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-// Returns when the node answers queries. Does not start a node that is running.
-void start_node(const NodeLayout& node) {
-=======
-// Returns when the node answers queries. Does not start a node that is running.
-bool has_caught_up(const NodeLayout& node) {
-  return !select_by_role({node}, {"primary", "standby"}).empty();
+// Returns whether the node answers queries. Throws if a problem blocks it, or the cluster has no
+// primary.
+bool has_caught_up(const Nodes& cluster, const NodeLayout& node, ProblemTimer& problem_timer) {
+  if (!select_by_role({node}, {"primary", "standby"}).empty()) {
+    return true;
+  }
+  wait_for_primary(cluster);
+  problem_timer.check_node(fetch_status({node}), node);
+  return false;
 }
 
-void start_node(const NodeLayout& node) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+// Returns when the node has caught up, and throws if it exits. Does not start a node that is
+// running. Releases `lock` once the node runs.
+void start_node(const Nodes& cluster, const NodeLayout& node, std::optional<DirectoryLock>& lock) {
   NodeLauncher launcher;
   launcher.launch_nodes({node}, *lock);
   lock.reset();
@@ -104,27 +102,20 @@ void start_node(const NodeLayout& node) {
   wait_until(
       [&] {
         launcher.start_stopped_nodes({node});
-<<<<<<< HEAD
-        if (select_by_role({node}, {"primary", "standby"}).empty()) {
-          wait_for_primary(cluster);
-          problem_timer.check_node(fetch_status({node}), node);
-          return false;
-        }
-        return true;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-        return !select_by_role({node}, {"primary", "standby"}).empty();
-=======
-        return has_caught_up(node);
+        return has_caught_up(cluster, node, problem_timer);
       },
       node.get_qualified_name() + " to catch up");
 }
 
-void restart_node(const NodeLayout& node) {
+void restart_node(const Nodes& cluster, const NodeLayout& node,
+                  std::optional<DirectoryLock>& lock) {
   if (!try_restart_service(node)) {
     stop_node_processes({node});
-    return start_node(node);
+    return start_node(cluster, node, lock);
   }
   const std::optional<pid_t> pid = find_node_process(node);
+  lock.reset();
+  ProblemTimer problem_timer;
   wait_until(
       [&] {
         if (!pid || find_node_process(node) != pid) {
@@ -132,8 +123,7 @@ void restart_node(const NodeLayout& node) {
                       node.get_qualified_name())
               .with_hint("See the unit's journal.");
         }
-        return has_caught_up(node);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+        return has_caught_up(cluster, node, problem_timer);
       },
       node.get_qualified_name() + " to catch up");
 }
@@ -314,12 +304,12 @@ bool try_remove_member_without_file(const Path& data_directory, std::string_view
     const Nodes cluster = select_cluster_members(nodes, {node});
     SqlConnection primary = acquire_maintenance_lock(cluster);
     for (const MemberConfiguration& member : fetch_members(primary).entries) {
-      const std::string qualified_name = make_node_layout(node, member).get_qualified_name();
-      if (node_name == qualified_name ||
-          (node_name == member.name && cluster.size() == nodes.size())) {
+      const NodeLayout member_layout = make_node_layout(node, member);
+      if (member_layout.has_name(node_name) &&
+          (node_name != member.name || cluster.size() == nodes.size())) {
         check_file_owners(cluster);
         remove_member(data_directory, primary, node, member.name);
-        fmt::print("{} is removed.\n", qualified_name);
+        fmt::print("{} is removed.\n", member_layout.get_qualified_name());
         return true;
       }
     }
@@ -431,7 +421,6 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
     const SqlConnection lock_holder = reserve_standby(
         data_directory, cluster, node,
         [&](SqlConnection& primary) { check_redundancy(cluster, node, fetch_members(primary)); });
-<<<<<<< HEAD
     std::optional<DirectoryLock> lock(std::in_place, data_directory);
     if (!find_node_process(node)) {
       throw Error(sql_state::kObjectNotInPrerequisiteState, "{} has stopped meanwhile",
@@ -439,14 +428,7 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
     }
     // The file can be another host's copy, and can have changed since the command began.
     update_start_settings(all_nodes, select_one_node(data_directory, node.get_qualified_name()));
-    stop_node_processes({node});
-    start_node(cluster, node, lock);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    stop_node_processes({node});
-    start_node(node);
-=======
-    restart_node(node);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+    restart_node(cluster, node, lock);
     fmt::print("{} has restarted.\n", node.get_qualified_name());
     std::fflush(stdout);
   }

@@ -9,6 +9,7 @@
 #include "node/backup_label.h"
 #include "node/directory.h"
 #include "node/initialization_marker.h"
+#include "node/node.h"
 #include "replication/commit_file.h"
 #include "replication/reseed.h"
 #include "replication/vote_file.h"
@@ -74,20 +75,25 @@ std::string restore_files(const RestoreSource& source, const Path& directory) {
   WalContinuation continuation(source);
   copy_backup_files(source.backup_directory, directory);
   fs::remove(node::get_backup_label_path(directory));
-  wal::Wal wal({.directory = node::get_wal_directory(directory), .tail_cache_size = 0});
+  node::check_recovery_files(directory);
+  wal::Wal wal({.directory = node::get_wal_directory(directory),
+                .tail_cache_size = 0,
+                .redo_lsn = node::read_control(directory).value().checkpoint.redo_lsn});
   std::string end = continuation.read_records([&](std::string_view records) {
     const wal::LogPosition previous = wal.get_insert_position();
     WALSHIFT_CHECK(wal.append_replicated(previous, records));
-    wal.get_flush_watermark().wait_for(subtract_saturating(previous.lsn, kMaxUnflushedSize));
+    wal.wait_for_flush(subtract_saturating(previous.lsn, kMaxUnflushedSize));
   });
-  wal.get_flush_watermark().wait_for(wal.get_insert_position().lsn);
+  wal.wait_for_flush(wal.get_insert_position().lsn);
   return end;
 }
 
 // Turns the copy in the first node's directory into the first primary of the cluster of `nodes`.
 void initialize_first_primary(std::vector<NodeLayout> nodes) {
   const server::Configuration& first = nodes.front().configuration;
-  wal::Wal wal({.directory = node::get_wal_directory(first.data_directory)});
+  const node::Checkpoint checkpoint = node::read_control(first.data_directory).value().checkpoint;
+  wal::Wal wal({.directory = node::get_wal_directory(first.data_directory),
+                .redo_lsn = checkpoint.redo_lsn});
   const consensus::Membership previous =
       consensus::decode_membership(wal.get_term_history().get_memberships().back().payload);
   // The WAL still has the old memberships, in which a reused id could be that of a removed node.
@@ -107,15 +113,13 @@ void initialize_first_primary(std::vector<NodeLayout> nodes) {
   wal.begin_term(term);
   std::ignore = wal.append(wal::RecordType::kMembership,
                            encode_membership(membership, wal.get_cluster_version()), term);
-  wal.get_flush_watermark().wait_for(
+  wal.wait_for_flush(
       wal.append(wal::RecordType::kSlot, encode_command(restore, wal.get_cluster_version()), term)
           .end_lsn);
   // A seed ends at the commit LSN, and must not leave its recipient with the old membership.
   replication::CommitFile(first.data_directory, wal).save_lsn(wal.get_flush_position().lsn);
 
-  node::write_control(first.data_directory,
-                      {first.system_identifier, node_id,
-                       node::read_control(first.data_directory).value().checkpoint});
+  node::write_control(first.data_directory, {first.system_identifier, node_id, checkpoint});
   // The other nodes are empty, so they cannot vote until they have copied the data.
   replication::save_vote_file(first.data_directory,
                               {.term = term, .is_recovering = false, .is_primary_forced = true});
@@ -187,6 +191,7 @@ void restore_backup(const RestoreSource& source, const Path& data_directory,
   fs::rename(staging_directory / directory_name, data_directory / directory_name);
   sync_directory(data_directory);
   fs::remove(staging_directory);
+  sync_directory(data_directory);
   const std::string instruction =
       options.hosts.empty()
           ? "Start it with:"

@@ -9,12 +9,7 @@
 #include "node/directory.h"
 #include "slot/command.h"
 #include "transaction/record/commit_record.h"
-<<<<<<< HEAD
 #include "wal/segment.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-#include "transaction/record/first_publications.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "wal/verifier.h"
 
 namespace walshift::cli {
@@ -38,9 +33,7 @@ std::string describe_transaction(std::string_view payload, bool is_rich) {
     using enum transaction::EntryType;
     if (entry->type == kCatalogChange || entry->type == kFirstPublications ||
         entry->type == kLaterPublications) {
-      ByteReader changes(entry->type == kFirstPublications
-                             ? transaction::decode_first_publications(entry->value).encoded_changes
-                             : entry->value);
+      ByteReader changes(entry->value);
       catalog::decode_changes(changes);
     } else if (entry->type == kWritePublications) {
       ByteReader changes(transaction::decode_write_publications(entry->value).encoded_changes);

@@ -37,7 +37,7 @@ void apply_column_options(const Node& command, catalog::Column& column, Context&
                   name, read_string_option(*argument));
     }
     if (*value) {
-      context.require_cluster_version_2("a reservable column");
+      context.require_cluster_version_4("a reservable column");
     }
     column.is_reservable = *value;
   }

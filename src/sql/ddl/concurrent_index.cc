@@ -34,17 +34,11 @@ void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& tran
   for (std::optional<std::string> key = ""; key;) {
     const catalog::TablePtr table =
         begin_step(table_oid, index_oid, LockMode::kRowExclusive, transaction);
-<<<<<<< HEAD
     if (table == nullptr) {
       return;
     }
-    key = transaction.backfill_index(*table, *table->find_index(index_oid), *key, skips_conflicts);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    key = transaction.backfill_index(*table, *table->find_index(index_oid), *key);
-=======
-    key =
-        transaction.get_schema_writer().backfill_index(*table, *table->find_index(index_oid), *key);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+    key = transaction.get_schema_writer().backfill_index(*table, *table->find_index(index_oid),
+                                                         *key, skips_conflicts);
   }
 }
 

@@ -81,12 +81,8 @@ void Context::apply_change(const catalog::Change& change) {
     enable_unicode_rules(get_transaction());
   }
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
-<<<<<<< HEAD
     check_collations_storable(**table, get_transaction().get_database().get_cluster_version());
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
     check_reservable_columns(**table);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     lock_used_types(**table, *this);
     lock_used_extensions(**table, *this);
   }
@@ -108,9 +104,9 @@ void Context::throw_unless_tolerated(bool is_tolerated, const Error& error) {
                        Error(error.get_state(), "{}, skipping", error.get_message()));
 }
 
-void Context::require_cluster_version_2(std::string_view feature) const {
-  if (get_transaction().get_database().get_cluster_version() < kFormatVersion2) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState, "{} needs cluster version 2", feature)
+void Context::require_cluster_version_4(std::string_view feature) const {
+  if (get_transaction().get_database().get_cluster_version() < kFormatVersion4) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "{} needs cluster version 4", feature)
         .with_hint("Upgrade all nodes first.");
   }
 }

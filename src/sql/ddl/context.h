@@ -55,8 +55,8 @@ class Context {
   // Throws `error`, or for IF [NOT] EXISTS (`is_tolerated`) sends it as a notice.
   void throw_unless_tolerated(bool is_tolerated, const Error& error);
 
-  // Throws 55000, naming `feature`, until all nodes can read format version 2.
-  void require_cluster_version_2(std::string_view feature) const;
+  // Throws 55000, naming `feature`, until all nodes can read format version 4.
+  void require_cluster_version_4(std::string_view feature) const;
 
   // Throws 2BP01 unless `is_cascade`. The other arguments describe the two objects.
   void require_cascade(bool is_cascade, std::string_view object, std::string_view dependent);

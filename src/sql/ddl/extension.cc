@@ -68,7 +68,7 @@ std::string execute_create_extension(const Node& statement, Context& context) {
     return find_installed_extension(context.get_catalog(), name).extension != nullptr;
   };
   if (!is_installed()) {
-    context.require_cluster_version_2("CREATE EXTENSION");
+    context.require_cluster_version_4("CREATE EXTENSION");
     context.get_authorizer().check_privilege(kDatabaseOid, privilege::kCreate);
     lock_extension(name, kChangeLockMode, context);
   }

@@ -247,7 +247,7 @@ std::string execute_alter_default_privileges(const Node& statement, Context& con
   if (!kPrototypes.contains(keyword)) {
     throw_unsupported("a privilege ON " + keyword);
   }
-  context.require_cluster_version_2("ALTER DEFAULT PRIVILEGES");
+  context.require_cluster_version_4("ALTER DEFAULT PRIVILEGES");
   const auto options = read_options(statement["options"]);
   std::vector<Oid> schema_oids{kInvalidOid};
   if (options.contains("schemas")) {

@@ -47,7 +47,7 @@ void apply_options(Publication& publication, const Node& options, const Context&
       }
       publication.has_generated_columns = value == "stored";
       if (publication.has_generated_columns) {
-        context.require_cluster_version_2(name);
+        context.require_cluster_version_4(name);
       }
     } else if (name == "publish_via_partition_root") {
       publication.is_via_partition_root = read_boolean_option(name, *argument);

@@ -233,7 +233,7 @@ std::string execute_alter_role_setting(const Node& statement, Context& context) 
   if (is_for_database && database_name != session.get_database_name()) {
     throw Error(sql_state::kInvalidCatalogName, "database \"{}\" does not exist", database_name);
   }
-  context.require_cluster_version_2("ALTER ROLE ... SET");
+  context.require_cluster_version_4("ALTER ROLE ... SET");
   lock_roles(context);
   Role role = context.lock_role(oid);
   std::string name;  // Empty for all.

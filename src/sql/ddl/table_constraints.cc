@@ -8,12 +8,8 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/view.h"
-<<<<<<< HEAD
 #include "sql/functions/object_names.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "sql/parser/parser.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "sql/parser/statement_name.h"
 #include "types/identifier.h"
 
@@ -22,7 +18,6 @@ namespace {
 
 constexpr size_t kMaxIndexColumnCount = 32;
 
-<<<<<<< HEAD
 // A stored check uses the sequences that it names without USAGE on their schemas, so its author
 // needs that privilege.
 void check_named_sequences(const Expression& check, SessionContext& session) {
@@ -44,15 +39,14 @@ void check_named_sequences(const Expression& check, SessionContext& session) {
       }
     }
   });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+}
+
 bool has_conjunct(const Expression& condition, const Expression& conjunct) {
   return are_expressions_equal(condition, conjunct) ||
          (condition.kind == ExpressionKind::kAnd &&
           std::ranges::any_of(condition.arguments, [&](const Expression& operand) {
             return has_conjunct(operand, conjunct);
           }));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace

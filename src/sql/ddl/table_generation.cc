@@ -10,7 +10,7 @@ namespace walshift::sql::ddl {
 void TableEditor::bind_generated_columns() {
   for (const auto& [column_number, expression] : new_generation_expressions_) {
     catalog::Column& column = table_.columns[column_number - 1];
-    context_.require_cluster_version_2("a generated column");
+    context_.require_cluster_version_4("a generated column");
     std::string& text = column.generation_expression;
     StandaloneExpression bound =
         bind_table_expression(*expression, table_, column.type, "column generation expressions",

@@ -19,14 +19,8 @@ void TableEditor::add_identity(const std::string& name, const Node& constraint) 
     throw make_column_state_error(table_, column,
                                   "must be declared NOT NULL before identity can be added");
   }
-<<<<<<< HEAD
   remove_null_default(column);
-  if (!column.default_expression.empty()) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (!column.default_expression.empty()) {
-=======
   if (!column.default_expression.empty() || column.is_generated()) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     throw make_column_state_error(table_, column, "already has a default value or an identity");
   }
   column.identity = static_cast<catalog::Identity>(constraint["generated_when"].get_string()[0]);

@@ -261,10 +261,10 @@ class Migration {
     auto tables = transaction_.get_catalog()->list_tables();
     std::erase_if(tables, [&](const auto& entry) { return !is_affected(*entry.second); });
     const TimePoint deadline = make_deadline(kSwitchLockTimeout);
-<<<<<<< HEAD
     const auto lock_table = [&](Oid oid, LockMode mode) {
-      transaction_.set_lock_timeout(std::max<Duration>(deadline - get_monotonic_time(), 1ms));
-      transaction_.lock_table(oid, mode);
+      transaction_.get_context().set_lock_timeout(
+          std::max<Duration>(deadline - get_monotonic_time(), 1ms));
+      transaction_.get_object_locker().lock_table(oid, mode);
       return transaction_.get_catalog()->find_table(oid);
     };
     for (const auto& [oid, unlocked_table] : tables) {
@@ -273,18 +273,6 @@ class Migration {
         return false;
       }
       Table table = *locked_table;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    for (const auto& [oid, unlocked_table] : tables) {
-      transaction_.set_lock_timeout(std::max<Duration>(deadline - get_monotonic_time(), 1ms));
-      transaction_.lock_table(oid, LockMode::kAccessExclusive);
-      Table table = *transaction_.get_catalog()->find_table(oid);
-=======
-    for (const auto& [oid, unlocked_table] : tables) {
-      transaction_.get_context().set_lock_timeout(
-          std::max<Duration>(deadline - get_monotonic_time(), 1ms));
-      transaction_.get_object_locker().lock_table(oid, LockMode::kAccessExclusive);
-      Table table = *transaction_.get_catalog()->find_table(oid);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       if (!adopt_replacements(table)) {
         return false;
       }

@@ -84,7 +84,7 @@ std::string execute_vacuum(const Node& statement, Context& context) {
   const std::vector<Oid> table_oids = list_target_oids(statement, context);
   const transaction::Transaction& transaction = context.get_transaction();
   if (analyzes && transaction.get_options().term != 0 &&
-      transaction.get_database().get_cluster_version() >= kFormatVersion2) {
+      transaction.get_database().get_cluster_version() >= kFormatVersion4) {
     auto change_counts = transaction.get_database().get_statistics().get_change_counts();
     for (const Oid oid : table_oids) {
       update_statistics(oid, change_counts, context);

@@ -171,45 +171,10 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
 
           {"pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name",
            add_enum_rows},
-<<<<<<< HEAD
-          {"pg_extension", 3079,
-           "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"},
-          {"pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
-          {"pg_opclass", 2616,
-           "oid:oid opcmethod:oid opcname:name opcnamespace:oid=11 opcintype:oid opcdefault:bool=t",
-           add_operator_class_rows},
-          {"pg_partitioned_table", 3350,
-           "partrelid:oid partstrat:char partnatts:int2 partattrs:int2vector"},
-          {"pg_policy", 3256,
-           "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
-           "polqual:pg_node_tree polwithcheck:pg_node_tree"},
-          {"pg_range", 3541, "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid"},
-          {"pg_statistic_ext", 3381,
-           "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxkeys:int2vector "
-           "stxstattarget:int2 stxkind:_char stxexprs:pg_node_tree"},
-          {"pg_subscription_rel", 6102, "srsubid:oid srrelid:oid srsubstate:char srsublsn:pg_lsn"},
-||||||| f3cb858 (Restore the tree of 0.2.0)
-          {"pg_extension", 3079,
-           "oid:oid extname:name extowner:oid extnamespace:oid extversion:text"},
-          {"pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
-          {"pg_opclass", 2616,
-           "oid:oid opcmethod:oid opcname:name opcnamespace:oid opcdefault:bool"},
-          {"pg_partitioned_table", 3350,
-           "partrelid:oid partstrat:char partnatts:int2 partattrs:int2vector"},
-          {"pg_policy", 3256,
-           "oid:oid polname:name polrelid:oid polcmd:char polpermissive:bool polroles:_oid "
-           "polqual:pg_node_tree polwithcheck:pg_node_tree"},
-          {"pg_range", 3541, "rngtypid:oid rngsubtype:oid rngmultitypid:oid rngcollation:oid"},
-          {"pg_statistic_ext", 3381,
-           "oid:oid stxrelid:oid stxname:name stxnamespace:oid stxowner:oid stxkeys:int2vector "
-           "stxstattarget:int2 stxkind:_char stxexprs:pg_node_tree"},
-          {"pg_subscription_rel", 6102, "srsubid:oid srrelid:oid srsubstate:char srsublsn:pg_lsn"},
-=======
           {"pg_cast", 2605,
            "oid:oid castsource:oid casttarget:oid castfunc:oid=0 castcontext:char "
            "castmethod:char=f",
            add_cast_rows},
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
           {"pg_tablespace", 1213, "oid:oid=1663 spcname:name=pg_default spcowner:oid=10",
            [](const Catalog&, RowBuilder& rows) { rows.add_row({}); }},
       });

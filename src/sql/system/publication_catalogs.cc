@@ -72,14 +72,8 @@ void add_member_table_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_member_schema_rows(const Catalog& catalog, RowBuilder& rows) {
-<<<<<<< HEAD
-  for (const auto& [oid, publication] : get_current_publications(catalog, rows)) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  for (const auto& [oid, publication] : catalog.get_publications()) {
-=======
   Oid entry_oid = UINT32_MAX;  // An entry has no stored OID.
-  for (const auto& [oid, publication] : catalog.get_publications()) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  for (const auto& [oid, publication] : get_current_publications(catalog, rows)) {
     for (const Oid schema_oid : publication->schema_oids) {
       rows.add_row({{"oid", --entry_oid}, {"pnpubid", oid}, {"pnnspid", schema_oid}});
     }
