@@ -8,16 +8,8 @@ import json
 import tarfile
 from pathlib import Path
 
-<<<<<<< HEAD
 from harness.cluster import Cluster
 from harness.system import create_directory, reserve_ports, wait_until
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from harness.cluster import Cluster
-from harness.system import create_directory, reserve_ports
-=======
-from harness.cluster import Cluster
-from harness.system import create_directory, reserve_ports
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 SETTINGS = {"transaction_spill_threshold": "64kB"}  # The bulk insert commits in chunks.
 SAMPLE_VALUES = {
@@ -93,7 +85,7 @@ QUERIES = [
     "SELECT * FROM audit.scans ORDER BY number",
     "SELECT obj_description('parcels'::regclass, 'pg_class')",
     "SELECT indexname FROM pg_indexes WHERE schemaname = 'public' ORDER BY 1",
-    "SELECT conname, contype FROM pg_constraint ORDER BY 1",
+    "SELECT conname, contype FROM pg_constraint WHERE contype <> 'n' ORDER BY 1",
     "SELECT pubname, tablename FROM pg_publication_tables ORDER BY 2",
     "SHOW effective_wal_level",
     "SELECT slot_name, plugin, confirmed_flush_lsn::text FROM pg_replication_slots ORDER BY 1",

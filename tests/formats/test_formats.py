@@ -11,15 +11,17 @@ import pytest
 
 from harness.system import run_command, wait_until
 
-# Version 1 is named so that the tests fail, and are not skipped, if its archive is lost.
-ARCHIVE_NAMES = sorted({"version_1.tar.xz",
-                        *(path.name for path in Path(__file__).parent.glob("version_*.tar.xz"))})
+FORMAT_VERSIONS = [1, 2, 3, 4]
+ARCHIVE_NAMES = [f"version_{version}.tar.xz" for version in FORMAT_VERSIONS]
 
 
 def check_results(node, results):
     """While a migration runs, two catalogs also list its copies of indexes and checks."""
     for query, expected_rows in results.items():
-<<<<<<< HEAD
+        # Releases before format 4 did not list NOT NULL constraints.
+        query = query.replace("FROM pg_constraint ORDER",
+                              "FROM pg_constraint WHERE contype <> 'n' ORDER")
+
         def fetch_rows():
             return [list(row) for row in node.execute(query)]
 
@@ -29,19 +31,6 @@ def check_results(node, results):
             wait_until(lambda: fetch_rows() == expected_rows, f"the migration to end: {query}")
         else:
             assert fetch_rows() == expected_rows, query
-||||||| f3cb858 (Restore the tree of 0.2.0)
-        rows = [list(row) for row in node.execute(query)
-                if not re.fullmatch(r"pg_unicode_\d+", str(row[0]))]
-        assert rows == expected_rows, query
-        wait_until(lambda: len(node.execute(query)) == len(expected_rows), "the migration to end")
-=======
-        # The archives' releases did not list NOT NULL constraints.
-        query = query.replace("FROM pg_constraint", "FROM pg_constraint WHERE contype <> 'n'")
-        rows = [list(row) for row in node.execute(query)
-                if not re.fullmatch(r"pg_unicode_\d+", str(row[0]))]
-        assert rows == expected_rows, query
-        wait_until(lambda: len(node.execute(query)) == len(expected_rows), "the migration to end")
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 
 def restore_archive(archive_name, node, tmp_path):

@@ -10,20 +10,10 @@ from concurrent import futures
 import psycopg
 import pytest
 
-<<<<<<< HEAD
 from harness.cluster import Cluster
 from harness.system import run_command, wait_until
 from tests.integration.node_support import flip_bit, write_stable_table_file
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from harness.cluster import Cluster
-from harness.system import run_command, wait_until
-from tests.integration.node_support import flip_bit
-=======
-from harness.cluster import Cluster
-from harness.system import run_command, wait_until
-from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import hold_injection_point
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 WRITER_COUNT = 4
 ROWS_PER_COMMIT = 5
@@ -186,24 +176,7 @@ def test_corrupt_source_yields_no_backup(cluster, tmp_path, pattern):
     cluster.nodes[0].execute("CREATE TABLE items (id int PRIMARY KEY)")
     cluster.nodes[0].execute("INSERT INTO items SELECT generate_series(1, 10000)")
     cluster.wait_for_replay()
-<<<<<<< HEAD
     write_stable_table_file(standby)
-    flip_bit(max(standby.directory.rglob(pattern), key=lambda path: path.stat().st_size))
-    (tmp_path / "volume").mkdir()
-    (tmp_path / "link").symlink_to(tmp_path / "volume")
-    result = run_command(*format_create_command(standby, tmp_path / "link"), check=False)
-    assert result.returncode == 1 and "checksum mismatch" in result.stderr
-    assert not list((tmp_path / "link").iterdir())
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    standby.execute("CHECKPOINT")
-    flip_bit(max(standby.directory.rglob(pattern), key=lambda path: path.stat().st_size))
-    (tmp_path / "volume").mkdir()
-    (tmp_path / "link").symlink_to(tmp_path / "volume")
-    result = run_command(*format_create_command(standby, tmp_path / "link"), check=False)
-    assert result.returncode == 1 and "checksum mismatch" in result.stderr
-    assert not list((tmp_path / "link").iterdir())
-=======
-    standby.execute("CHECKPOINT")
     with contextlib.ExitStack() as stack:
         # The repair could close the backup's connection before that has received the cause.
         for peer in cluster.nodes:
@@ -215,5 +188,4 @@ def test_corrupt_source_yields_no_backup(cluster, tmp_path, pattern):
         result = run_command(*format_create_command(standby, tmp_path / "link"), check=False)
         assert result.returncode == 1 and "checksum mismatch" in result.stderr
         assert not list((tmp_path / "link").iterdir())
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     wait_until(lambda: "installed the seed" in standby.read_log(), "the repair")
