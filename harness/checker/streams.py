@@ -59,24 +59,10 @@ def check_order(stream: Stream, deliveries: Records, candidates: Records) -> Non
     # An equal request must have been running at now().
     groups, now = sent.searchsorted(sent), deliveries["now"]
     tolerance = CLOCK_TOLERANCE_SECONDS + stream.max_wall_offset
-<<<<<<< HEAD:bench/checker/bulk_streams.py
-    # One of the equal requests runs at `now` if more of them have started than ended by then.
-    groups = sent.searchsorted(sent)
-    started_counts = make_time_keys(groups, starts).searchsorted(
-        make_time_keys(indexes, deliveries["now"] + tolerance), "right")
-    ended_counts = make_time_keys(groups, ends).searchsorted(
-        make_time_keys(indexes, deliveries["now"] - tolerance))
-    require_all(np.isnan(deliveries["now"]) | (started_counts > ended_counts), deliveries,
-||||||| f3cb858 (Restore the tree of 0.2.0):bench/checker/bulk_streams.py
-    require_all(~((deliveries["now"] < starts[indexes] - tolerance)
-                  | (deliveries["now"] > ends[end_indexes - 1] + tolerance)),
-                deliveries, "now() is outside the transaction's duration")
-=======
     started_counts = pack_pairs(groups, starts).searchsorted(
         pack_pairs(indexes, now + tolerance), "right")
     ended_counts = pack_pairs(groups, ends).searchsorted(pack_pairs(indexes, now - tolerance))
     require_all(np.isnan(now) | (started_counts > ended_counts), deliveries,
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):harness/checker/streams.py
                 "now() is outside the transaction's duration")
     stream_starts = np.empty(len(deliveries))
     while True:

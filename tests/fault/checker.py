@@ -4,23 +4,12 @@ import bisect
 import collections
 import itertools
 import math
-from collections.abc import Iterator
-from typing import Any
 
 from harness.server import format_lsn
 from tests.fault.datasets.checker import check_datasets
-<<<<<<< HEAD
 from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, DatasetChange, Drop,
                                  Fault, FinalState, IndexBuild, LeadershipChange, LevelCheck,
                                  Listing, RacingInsert, Read, Stream, Transfer, Violation)
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, Drop, Fault, FinalState,
-                                 LevelCheck, Listing, Read, Stream, Transfer, Violation)
-=======
-from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, Delivery, Drop, Fault,
-                                 FinalState, History, IndexBuild, LevelCheck, Listing, Read, Stream,
-                                 Transfer, Violation)
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 from tests.fault.member_lists import check_member_lists
 
 # Faults that part no node from another.
@@ -35,7 +24,7 @@ RELEASE_SECONDS = 1
 LATE_CREATION_SECONDS = 30
 
 
-def find_violations(history: History) -> list[Violation]:
+def find_violations(history):
     if not history.select(FinalState, SUCCESS):
         return [Violation("equal data", "the history has no final state")]
     checker = Checker(history)
@@ -48,19 +37,10 @@ def find_violations(history: History) -> list[Violation]:
         check_member_lists(history)))
 
 
-def count_operations(history: History) -> collections.Counter[str]:
+def count_operations(history):
     counts = collections.Counter(
-<<<<<<< HEAD
         " ".join(filter(None, [type(each).__name__, vars(each).get("dataset"), each.outcome]))
         for each in history.operations if type(each) not in (Fault, LeadershipChange))
-||||||| f3cb858 (Restore the tree of 0.2.0)
-        " ".join(filter(None, [type(each).__name__, vars(each).get("dataset"), each.outcome]))
-        for each in history.operations if type(each) is not Fault)
-=======
-        " ".join(filter(None, [type(operation).__name__, vars(operation).get("dataset"),
-                               operation.outcome]))
-        for operation in history.operations if type(operation) is not Fault)
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     counts.update("DatasetDelivery" for stream in history.select(Stream)
                   for _ in stream.dataset_deliveries)
     counts["Delivery"] = sum(len(stream.deliveries) for stream in history.select(Stream))
@@ -71,24 +51,24 @@ def count_operations(history: History) -> collections.Counter[str]:
 class Checker:
     """Each check yields violations. The first node's final state defines what has committed."""
 
-    def __init__(self, history: History) -> None:
+    def __init__(self, history):
         self.history = history
         self.final_states = history.select(FinalState, SUCCESS)
         self.faults = history.select(Fault)
         self.disruptions = list(self._generate_disruptions())
         self.streams = history.select(Stream)
-        self.creations = {creation.slot: creation for creation in history.select(Creation)}
-        self.transfers = {transfer.id: transfer for transfer in history.select(Transfer)}
+        self.creations = {each.slot: each for each in history.select(Creation)}
+        self.transfers = {each.id: each for each in history.select(Transfer)}
         self.commits = {row[0]: self.transfers[row[0]] for row in self.final_states[0].transfers
                         if row[0] in self.transfers and self.transfers[row[0]].commit_time}
-        self.deliveries: dict[int, Delivery] = {}
+        self.deliveries = {}
         for stream in self.streams:
             for delivery in stream.deliveries:
                 if delivery.time <= self.deliveries.get(delivery.end_lsn, delivery).time:
                     self.deliveries[delivery.end_lsn] = delivery
         self.observations = list(self._generate_observations())
 
-    def check_final_states(self) -> Iterator[Violation]:
+    def check_final_states(self):
         first = self.final_states[0]
         for state in self.final_states:
             for name in "accounts", "transfers", "digests":
@@ -99,11 +79,11 @@ class Checker:
                 yield Violation("P4", f"node {state.node} ends with slots {state.slots} and "
                                 f"level {state.level}")
 
-    def check_commits(self) -> Iterator[Violation]:
-        for request in self.transfers.values():
-            if request.outcome == SUCCESS and request.id not in self.commits:
-                yield Violation("no lost commit", f"{request} is not in the final state")
-        versions, balances = collections.Counter[int](), collections.Counter[int]()
+    def check_commits(self):
+        for transfer in self.transfers.values():
+            if transfer.outcome == SUCCESS and transfer.id not in self.commits:
+                yield Violation("no lost commit", f"{transfer} is not in the final state")
+        versions, balances = collections.Counter(), collections.Counter()
         for row in self.final_states[0].transfers:
             transfer = self.commits.get(row[0])
             if not transfer or transfer.outcome == ERROR or transfer.get_row() != list(row):
@@ -117,9 +97,8 @@ class Checker:
                 yield Violation("no lost update", f"the final state has {account}; expected version"
                                 f" {versions[account.id]} and balance {balances[account.id]}")
 
-    def check_row_versions(self) -> Iterator[Violation]:
-        contents: dict[tuple[int, int], tuple[int, int]] = {}
-        versions: dict[tuple[int, int], int] = {}
+    def check_row_versions(self):
+        contents, versions = {}, {}
         for time, account_id, version, balance, transfer_id in self.observations:
             transfer = self.commits.get(transfer_id)
             if (version, balance, transfer_id) != (0, 0, 0) and (
@@ -132,27 +111,26 @@ class Checker:
                 yield Violation("no lost update", f"version {version} of account {account_id}, "
                                 f"seen as {content} at {time}, conflicts with another observation")
 
-    def check_snapshots(self) -> Iterator[Violation]:
+    def check_snapshots(self):
         exports = [creation for creation in self.creations.values() if creation.accounts]
-        for read in *self.history.select(Read, SUCCESS), *exports, *self.final_states:
+        for read in self.history.select(Read, SUCCESS) + exports + self.final_states:
             if (sorted(account.id for account in read.accounts) != list(range(ACCOUNT_COUNT))
                     or sum(account.balance for account in read.accounts) != 0):
                 yield Violation("consistent snapshots", f"{read} lacks a row or part of a transfer")
 
-    def check_primary_reads(self) -> Iterator[Violation]:
+    def check_primary_reads(self):
         """A read must include all that any client knew to be committed when the read began."""
         versions = {(account_id, transfer_id): version
                     for _, account_id, version, _, transfer_id in self.observations}
-        events: list[tuple[float, str, Any]] = [
-            (time, "observation", (account_id, version))
-            for time, account_id, version, _, _ in self.observations]
+        events = [(time, "observation", (account_id, version))
+                  for time, account_id, version, _, _ in self.observations]
         for transfer in self.history.select(Transfer, SUCCESS):
             for account_id in transfer.source, transfer.target:
                 events.append((transfer.start_time, "request", (account_id, transfer.id)))
                 events.append((transfer.end_time, "response", (account_id, transfer.id)))
         events += [(read.start_time, "read", read) for read in self.history.select(Read, SUCCESS)
                    if read.is_on_primary]
-        minimums = collections.Counter[int]()
+        minimums = collections.Counter()
         for _, kind, subject in sorted(events, key=lambda event: event[0]):
             if kind == "request":
                 # A version that nobody saw still exceeds those committed before its request.
@@ -163,8 +141,8 @@ class Checker:
             elif any(account.version < minimums[account.id] for account in subject.accounts):
                 yield Violation("no stale read", f"{subject} precedes versions {dict(minimums)}")
 
-    def check_deliveries(self) -> Iterator[Violation]:
-        lsns: dict[int, int] = {}
+    def check_deliveries(self):
+        lsns = {}
         for lsn, delivery in self.deliveries.items():
             transfer = self.commits.get(delivery.transfer_id)
             if delivery.transfers and not transfer:
@@ -176,7 +154,7 @@ class Checker:
             elif lsns.setdefault(transfer.id, lsn) != lsn:
                 yield Violation("P1", f"{delivery} also has LSN {lsns[transfer.id]}")
 
-    def check_streams(self) -> Iterator[Violation]:
+    def check_streams(self):
         """A stream is a contiguous part of what all streams delivered, from the right position."""
         all_lsns = sorted(self.deliveries)
         for stream in self.streams:
@@ -195,10 +173,9 @@ class Checker:
                 if delivery[1:] != self.deliveries[delivery.end_lsn][1:]:
                     yield Violation("P1", f"{delivery} differs between streams")
 
-    def check_polls(self) -> Iterator[Violation]:
+    def check_polls(self):
         """Without a fault, a call repeats nothing, and the previous call does not block it."""
-        previous_polls: dict[str, Stream] = {}
-        delivery_times: dict[tuple[str, int], float] = {}
+        previous_polls, delivery_times = {}, {}
         for poll in filter(lambda stream: stream.is_poll, self.streams):
             previous = previous_polls.get(poll.slot)
             if (poll.sqlstate == "55006" and previous and previous.outcome == SUCCESS
@@ -211,9 +188,9 @@ class Checker:
                     yield Violation("no repeats", f"{poll} repeats {delivery} without a fault")
                 delivery_times[poll.slot, delivery.end_lsn] = poll.start_time
 
-    def check_slot_contents(self) -> Iterator[Violation]:
+    def check_slot_contents(self):
         """Finds gaps that all streams share, from row versions and from the writers' times."""
-        slot_deliveries: dict[str, dict[int, Delivery]] = collections.defaultdict(dict)
+        slot_deliveries = collections.defaultdict(dict)
         for stream in self.streams:
             for delivery in stream.deliveries:
                 slot_deliveries[stream.slot][delivery.end_lsn] = delivery
@@ -222,9 +199,8 @@ class Checker:
         for slot, deliveries in slot_deliveries.items():
             creation = self.creations[slot]
             yield from self._check_version_sequence(creation, deliveries)
-            ids = {delivery.transfer_id for delivery in deliveries.values()} & self.commits.keys()
-            last_time = max((self.commits[transfer_id].commit_time
-                             for transfer_id in ids), default=0)
+            ids = {each.transfer_id for each in deliveries.values()} & self.commits.keys()
+            last_time = max((self.commits[each].commit_time for each in ids), default=0)
             for transfer in commits[bisect.bisect(commit_times, creation.end_time):
                                     bisect.bisect(commit_times, last_time)]:
                 if (creation.outcome == transfer.outcome == SUCCESS
@@ -233,11 +209,11 @@ class Checker:
             # Its start_lsn is the standby's replay position, which acknowledged commits can follow.
             if creation.is_local and not creation.is_on_primary:
                 continue
-            for transfer in map(self.commits.__getitem__, ids):
+            for transfer in map(self.commits.get, ids):
                 if transfer.outcome == SUCCESS and transfer.end_time < creation.start_time:
                     yield Violation("P1", f"slot {slot} delivers the earlier {transfer}")
 
-    def check_stream_errors(self) -> Iterator[Violation]:
+    def check_stream_errors(self):
         for stream in self.streams:
             creation = self.creations[stream.slot]
             faults = self._find_faults(creation.start_time, stream.end_time)
@@ -255,7 +231,7 @@ class Checker:
                     and not self._is_local_slot_replaced(creation, stream.end_time)):
                 yield Violation("no lost slot", f"{stream} did not find {creation}")
 
-    def check_listings(self) -> Iterator[Violation]:
+    def check_listings(self):
         drop_times = {drop.slot: drop.end_time for drop in self.history.select(Drop, SUCCESS)}
         for listing in self.history.select(Listing, SUCCESS):
             for creation in filter(None, map(self.creations.get, listing.slots)):
@@ -266,7 +242,6 @@ class Checker:
                         and not self._is_local_slot_replaced(creation, listing.end_time)):
                     yield Violation("P4", f"{listing} has the dropped slot {creation.slot}")
 
-<<<<<<< HEAD
     def check_undone_creations(self):
         """A node that answered 08007 drops the unused slot before it creates the next one."""
         used_slots = {each.slot for each in self.streams + self.history.select(Drop)}
@@ -288,28 +263,18 @@ class Checker:
         failures = [each for each in self.creations.values() if each.outcome != SUCCESS and (
             each.end_time - each.start_time >= RELEASE_SECONDS or self._is_disrupted(each))]
         previous_time = 0
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    def check_levels(self):
-        failures = [each for each in self.creations.values() if each.outcome != SUCCESS]
-        previous_time = 0
-=======
-    def check_levels(self) -> Iterator[Violation]:
-        failures = [creation for creation in self.creations.values() if creation.outcome != SUCCESS]
-        previous_time = 0.0
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
         for check in self.history.select(LevelCheck, SUCCESS):
             # The primary cannot know at once that a node which it cannot reach has given up a
             # creation. Lean mode must still return before the check's timeout.
             may_be_late = any(
-                failure.start_time < check.end_time and failure.end_time > (
-                    previous_time if failure.sqlstate == "57014"
-                    else check.start_time - LATE_CREATION_SECONDS) for failure in failures)
+                each.start_time < check.end_time and each.end_time > (
+                    previous_time if each.sqlstate == "57014"
+                    else check.start_time - LATE_CREATION_SECONDS) for each in failures)
             if check.level == "logical" or (
                     check.level and check.checkpoint_count > 2 and not may_be_late):
                 yield Violation("P4", f"lean mode did not return in two checkpoints: {check}")
             previous_time = check.end_time
 
-<<<<<<< HEAD
     def check_sqlstates(self):
         for each in self.history.operations:
             if each.sqlstate and not self._is_error_explained(each):
@@ -385,56 +350,8 @@ class Checker:
         for read in self.history.select(Read):
             if read.end_time - read.start_time >= STALL_SECONDS:
                 yield read.start_time, read.end_time + FAILOVER_SECONDS
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    def check_sqlstates(self):
-        for each in self.history.operations:
-            if not each.sqlstate or each.sqlstate.startswith(EXPECTED_SQLSTATE_PREFIXES):
-                continue
-            # A large transaction may not use the disk's reserve, so it fails earlier.
-            if each.sqlstate == "53100" and any(
-                    fault.name.startswith("full_disk")
-                    or fault.is_disk_filled and "large transaction" in each.message
-                    for fault in self._find_faults(each.start_time, each.end_time)):
-                continue
-            if each.sqlstate == "XX001" and any(
-                    fault.name.startswith("flip") and each.node in [*fault.nodes, None]
-                    for fault in self._find_faults(0, each.end_time)):
-                continue
-            if each.sqlstate == "58030" and any(
-                    fault.name.startswith("failed_sync") and each.node in [*fault.nodes, None]
-                    for fault in self._find_faults(each.start_time, each.end_time)):
-                continue
-            yield Violation("clear errors", f"no fault explains {each}")
-=======
-    def check_sqlstates(self) -> Iterator[Violation]:
-        for operation in self.history.operations:
-            if not operation.sqlstate or operation.sqlstate.startswith(EXPECTED_SQLSTATE_PREFIXES):
-                continue
-            # A large transaction may not use the disk's reserve, so it fails earlier.
-            if operation.sqlstate == "53100" and any(
-                    fault.name.startswith("full_disk")
-                    or fault.is_disk_filled and "large transaction" in (operation.message or "")
-                    for fault in self._find_faults(operation.start_time, operation.end_time)):
-                continue
-            if operation.sqlstate == "XX001" and any(
-                    fault.name.startswith("flip") and operation.node in [*fault.nodes, None]
-                    for fault in self._find_faults(0, operation.end_time)):
-                continue
-            if operation.sqlstate == "58030" and any(
-                    fault.name.startswith("failed_sync") and operation.node in [*fault.nodes, None]
-                    for fault in self._find_faults(operation.start_time, operation.end_time)):
-                continue
-            # A former primary's session moves to the successor, which has a builder of its own.
-            if operation.sqlstate == "42P07" and isinstance(operation, IndexBuild) and any(
-                    build is not operation and build.start_time < operation.end_time
-                    and operation.start_time < build.end_time
-                    for build in self.history.select(IndexBuild)):
-                continue
-            yield Violation("clear errors", f"no fault explains {operation}")
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
-    def _check_version_sequence(self, creation: Creation,
-                                deliveries: dict[int, Delivery]) -> Iterator[Violation]:
+    def _check_version_sequence(self, creation, deliveries):
         versions = {account.id: account.version for account in creation.accounts}
         for lsn in sorted(deliveries):
             for account in deliveries[lsn].accounts:
@@ -443,20 +360,19 @@ class Checker:
                                     f"{format_lsn(lsn)} after version {versions[account.id]}")
                 versions[account.id] = account.version
 
-    def _find_faults(self, start_time: float, end_time: float) -> list[Fault]:
+    def _find_faults(self, start_time, end_time):
         return [fault for fault in self.faults
                 if fault.start_time <= end_time and start_time <= fault.end_time]
 
-    def _is_local_slot_replaced(self, creation: Creation, time: float) -> bool:
+    def _is_local_slot_replaced(self, creation, time):
         return creation.is_local and any(fault.is_disk_replaced and creation.node in fault.nodes
                                          for fault in self._find_faults(creation.start_time, time))
 
-    def _generate_observations(self) -> Iterator[tuple[float, int, int, int, int]]:
+    def _generate_observations(self):
         """Yields (time, account, version, balance, transfer) for rows presented as committed."""
-        results = [(operation.end_time, operation.accounts, type(operation) is not Transfer
-                    or operation.outcome == SUCCESS) for operation in self.history.operations]
-        results += [(delivery.time, delivery.accounts, True)
-                    for delivery in self.deliveries.values()]
+        results = [(each.end_time, each.accounts, type(each) is not Transfer
+                    or each.outcome == SUCCESS) for each in self.history.operations]
+        results += [(each.time, each.accounts, True) for each in self.deliveries.values()]
         for time, accounts, is_committed in results:
             for account in accounts:
                 if is_committed:

@@ -10,21 +10,12 @@ import json
 import os
 import re
 import threading
-from collections.abc import Iterable
 from dataclasses import dataclass, field
-<<<<<<< HEAD
 from datetime import datetime
 from time import monotonic
 from typing import NamedTuple
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from typing import NamedTuple
-=======
-from pathlib import Path
-from typing import NamedTuple, TypeVar
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 ACCOUNT_COUNT = 16
-NO_TRANSFER_ID = -1
 SUCCESS, ERROR, UNKNOWN = "success", "error", "unknown"
 
 
@@ -48,12 +39,12 @@ class Delivery(NamedTuple):
 
     time: float
     end_lsn: int
-    accounts: list[Account]
-    transfers: list[list[int]]
+    accounts: list
+    transfers: list
 
     @property
-    def transfer_id(self) -> int:
-        return self.transfers[0][0] if self.transfers else NO_TRANSFER_ID
+    def transfer_id(self):
+        return self.transfers[0][0] if self.transfers else None
 
 
 class DatasetDelivery(NamedTuple):
@@ -75,17 +66,11 @@ class Operation:
     message: str | None = None
     # Whether the session had been told, before start_time, that its node is the primary.
     is_on_primary: bool = False
-<<<<<<< HEAD
     # How long the session had been idle at start_time. An error can date from that time.
     idle_seconds: float = 0
     accounts: list = field(default_factory=list)
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    accounts: list = field(default_factory=list)
-=======
-    accounts: list[Account] = field(default_factory=list)
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
-    def __post_init__(self) -> None:
+    def __post_init__(self):
         self.accounts = [Account(*row) for row in self.accounts]
 
 
@@ -97,22 +82,14 @@ class Transfer(Operation):
     source: int
     target: int
     amount: int
-<<<<<<< HEAD
     is_repeatable_read: bool = False
     # When COMMIT was sent, or None if it was not.
     commit_time: float | None = None
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    # When COMMIT was sent, or None if it was not.
-    commit_time: float | None = None
-=======
-    # When COMMIT was sent, or 0 if it was not.
-    commit_time: float = 0
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
-    def get_balance_changes(self) -> dict[int, int]:
+    def get_balance_changes(self):
         return {self.source: -self.amount, self.target: self.amount}
 
-    def get_row(self) -> list[int]:
+    def get_row(self):
         return [self.id, self.source, self.target, self.amount]
 
 
@@ -147,16 +124,16 @@ class Stream(Operation):
     confirmed_lsn: int = 0
     is_inside_transaction: bool = False
     publication_names: str = "history"
-    deliveries: list[Delivery] = field(default_factory=list, repr=False)
-    dataset_deliveries: list[DatasetDelivery] = field(default_factory=list, repr=False)
+    deliveries: list = field(default_factory=list, repr=False)
+    dataset_deliveries: list = field(default_factory=list, repr=False)
 
-    def __post_init__(self) -> None:
-        self.dataset_deliveries = [DatasetDelivery(*fields) for fields in self.dataset_deliveries]
+    def __post_init__(self):
+        self.dataset_deliveries = [DatasetDelivery(*each) for each in self.dataset_deliveries]
         self.deliveries = [Delivery(time, lsn, [Account(*row) for row in accounts], transfers)
                            for time, lsn, accounts, transfers in self.deliveries]
 
-    def is_slot_invalidated(self) -> bool:
-        return self.sqlstate == "55000" and "invalidated" in (self.message or "")
+    def is_slot_invalidated(self):
+        return self.sqlstate == "55000" and "invalidated" in self.message
 
 
 @dataclass(kw_only=True)
@@ -168,7 +145,7 @@ class Drop(Operation):
 class Listing(Operation):
     """The names of the valid slots in pg_replication_slots."""
 
-    slots: list[str] = field(default_factory=list)
+    slots: list = field(default_factory=list)
 
 
 @dataclass(kw_only=True)
@@ -183,9 +160,9 @@ class LevelCheck(Operation):
 class FinalState(Operation):
     """A node's data after all clients have stopped. `digests` covers each table."""
 
-    transfers: list[list[int]] = field(default_factory=list, repr=False)
-    digests: dict[str, str] = field(default_factory=dict)
-    slots: list[str] = field(default_factory=list)
+    transfers: list = field(default_factory=list, repr=False)
+    digests: dict = field(default_factory=dict)
+    slots: list = field(default_factory=list)
     level: str = "replica"
 
 
@@ -195,11 +172,11 @@ class DatasetChange(Operation):
 
     dataset: str
     id: int
-    version: int = 0  # 0 until the transaction has locked the version row.
+    version: int | None = None
     sequence_value: int | None = None
     xid: int | None = None
-    # When COMMIT was sent, or 0 if it was not.
-    commit_time: float = 0
+    # When COMMIT was sent, or None if it was not.
+    commit_time: float | None = None
 
 
 @dataclass(kw_only=True)
@@ -208,7 +185,7 @@ class DatasetRead(Operation):
 
     dataset: str
     version: int = 0
-    digests: list[str] = field(default_factory=list)
+    digests: list = field(default_factory=list)
     # The slot that exported the snapshot.
     slot: str | None = None
     is_final: bool = False
@@ -218,7 +195,7 @@ class DatasetRead(Operation):
 class DatasetCommits(Operation):
     """A node's (id, dataset, version) rows after all clients have stopped, in version order."""
 
-    rows: list[tuple[int, str, int]] = field(default_factory=list, repr=False)
+    rows: list = field(default_factory=list, repr=False)
 
 
 @dataclass(kw_only=True)
@@ -235,7 +212,7 @@ class RacingInsert(Operation):
 class MemberList(Operation):
     """The (id, name, state) rows of walshift_members."""
 
-    members: list[tuple[int, str, str]] = field(default_factory=list)
+    members: list = field(default_factory=list)
     next_id: int = 0
     is_final: bool = False
 
@@ -245,7 +222,7 @@ class Fault(Operation):
     """Lasts until the cluster has recovered from it."""
 
     name: str
-    nodes: list[int]
+    nodes: list
     is_disk_replaced: bool = False
     is_disk_filled: bool = False
     # The nodes that had no damaged file at start_time.
@@ -259,19 +236,16 @@ class LeadershipChange(Operation):
     """A node may have lost its primary. On a loaded machine, that needs no injected fault."""
 
 
-OperationT = TypeVar("OperationT", bound=Operation)
-OPERATION_TYPES = {operation_type.__name__: operation_type
-                   for operation_type in Operation.__subclasses__()}
+OPERATION_TYPES = {each.__name__: each for each in Operation.__subclasses__()}
 
 
 class HistoryWriter:
     """Thread-safe. Each process needs its own."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory):
         self._file = (directory / f"history-{os.getpid()}.jsonl").open("a", buffering=1)
         self._lock = threading.Lock()
 
-<<<<<<< HEAD
     def append_leadership_changes(self, log):
         clock_offset = datetime.now().timestamp() - monotonic()
         for timestamp in re.findall(r"(?m)^(\S+Z) \w+: term \d+: primary is ", log):
@@ -279,41 +253,35 @@ class HistoryWriter:
             self.append(LeadershipChange(start_time=log_time, end_time=log_time))
 
     def append(self, operation):
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    def append(self, operation):
-=======
-    def append(self, operation: Operation) -> None:
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
         line = json.dumps({"type": type(operation).__name__, **vars(operation)}) + "\n"
         with self._lock:
             self._file.write(line)
 
 
 class History:
-    def __init__(self, operations: Iterable[Operation]) -> None:
+    def __init__(self, operations):
         self.operations = sorted(operations, key=lambda operation: operation.start_time)
 
-    def select(self, operation_type: type[OperationT],
-               outcome: str | None = None) -> list[OperationT]:
+    def select(self, operation_type, outcome=None):
         """Returns the matching operations in the order of their start."""
-        return [operation for operation in self.operations
-                if isinstance(operation, operation_type) and outcome in (None, operation.outcome)]
+        return [each for each in self.operations
+                if type(each) is operation_type and outcome in (None, each.outcome)]
 
 
 class RunningMaximum:
     """The greatest value up to each time, of (time, value) pairs."""
 
-    def __init__(self, pairs: Iterable[tuple[float, int]]) -> None:
+    def __init__(self, pairs):
         pairs = sorted(pairs)
         self._times = [time for time, _ in pairs]
         self._maximums = list(itertools.accumulate((value for _, value in pairs), max, initial=0))
 
-    def get_before(self, time: float) -> int:
+    def get_before(self, time):
         return self._maximums[bisect.bisect_left(self._times, time)]
 
 
-def load_history(directory: Path) -> History:
-    operations: list[Operation] = []
+def load_history(directory):
+    operations = []
     for path in directory.glob("history-*.jsonl"):
         with path.open() as lines:
             operations += (OPERATION_TYPES[fields.pop("type")](**fields)

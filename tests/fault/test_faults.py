@@ -1,6 +1,5 @@
 """The fixed set of faults that CI runs. Time limits are left to the long runs."""
 
-import os
 import re
 import shutil
 import subprocess
@@ -9,9 +8,8 @@ import sys
 import pytest
 
 from harness.cluster import REPOSITORY
+from tests.releases import get_release_binary
 
-# `./run test` builds it.
-PREVIOUS_RELEASE_BINARY = REPOSITORY / "build/previous_release/build/release/walshift"
 FAULT_GROUPS = {
     "processes": "kill:primary pause:primary kill:two kill:all interrupted_election:primary "
                  "interrupted_switchover:cascading clock_jump:all",
@@ -67,6 +65,5 @@ def test_maintenance_keeps_the_guarantees(walshift_binary):
 
 
 def test_upgrade_keeps_the_guarantees(walshift_binary):
-    old_binary = os.environ.get("WALSHIFT_OLD_BINARY", PREVIOUS_RELEASE_BINARY)
-    run_scenario(walshift_binary, "upgrade", f"--old-binary={old_binary}", "--warmup=1",
+    run_scenario(walshift_binary, "upgrade", f"--old-binary={get_release_binary()}", "--warmup=1",
                  "--no-extended")

@@ -104,8 +104,8 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
     ("no phantom commit", "recorded None", [build_final_state([*IDS, 5])]),
     ("no phantom commit", "error",
      [build_final_state([*IDS, 5]), build_transfer(5, outcome=ERROR)]),
-    ("no phantom commit", "commit_time=0)",
-     [build_final_state([*IDS, 5]), build_transfer(5, outcome=UNKNOWN, commit_time=0)]),
+    ("no phantom commit", "commit_time=None",
+     [build_final_state([*IDS, 5]), build_transfer(5, outcome=UNKNOWN, commit_time=None)]),
     ("no lost update", "expected version", [build_final_state(accounts=build_accounts([1, 2, 4]))]),
     ("no lost update", "conflicts", [build_read([1, 2], 25), build_read([1, 3], 35)]),
     ("no dirty read", "transfer 2", [build_read([1, 2], 19.5)]),
@@ -169,7 +169,6 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
 ])
 def test_violation_is_detected(guarantee, description, operations):
     violations = find_violations(build_history(*operations))
-<<<<<<< HEAD
     assert any(each.guarantee == guarantee and description in each.description
                for each in violations), violations
 
@@ -196,10 +195,3 @@ def test_logged_leadership_change_gets_the_monotonic_time(tmp_path):
         f"{datetime.now(timezone.utc):%Y-%m-%dT%H:%M:%S.%f}Z info: term 2: primary is node1\n")
     [change] = load_history(tmp_path).select(LeadershipChange)
     assert change.start_time == pytest.approx(time.monotonic(), abs=60)
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    assert any(each.guarantee == guarantee and description in each.description
-               for each in violations), violations
-=======
-    assert any(violation.guarantee == guarantee and description in violation.description
-               for violation in violations), violations
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)

@@ -8,37 +8,15 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-<<<<<<< HEAD:tests/integration/test_bulk_checker.py
-from bench.checker import Violation, arrays
-from bench.checker.bulk_streams import DELIVERY, TRANSACTION_END, check_order, check_streams_in_bulk
-from bench.checker.bulk_tables import Dump, check_dump, check_replicas, dump_tables
-from bench.checker.history import replay_runs
-from harness.checker.parsers import parse_pgoutput
-from bench.checker.tables import AFTER_ALL_REQUESTS
-from harness.experiment import Experiment
-from harness.postgres import start_postgres
-from harness.workload import RELEASE
-||||||| f3cb858 (Restore the tree of 0.2.0):tests/integration/test_bulk_checker.py
-from bench.checker import Violation, arrays
-from bench.checker.bulk_streams import TRANSACTION_END, check_streams_in_bulk
-from bench.checker.bulk_tables import Dump, check_dump, check_replicas, dump_tables
-from bench.checker.history import replay_runs
-from harness.checker.parsers import parse_pgoutput
-from bench.checker.tables import AFTER_ALL_REQUESTS
-from harness.experiment import Experiment
-from harness.postgres import start_postgres
-from harness.workload import RELEASE
-=======
 from harness.checker import Violation, arrays
-from harness.checker.deliveries import TRANSACTION_ENDS
+from harness.checker.deliveries import DELIVERY, TRANSACTION_ENDS
 from harness.checker.history import replay_runs
 from harness.checker.parsers import parse_pgoutput
-from harness.checker.streams import check_streams
+from harness.checker.streams import check_order, check_streams
 from harness.checker.tables import AFTER_ALL_REQUESTS, Dump, check_dump, check_replicas, dump_tables
 from harness.experiment import Experiment
 from harness.postgres import start_postgres
 from harness.workload import RELEASE
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):tests/integration/test_checker_files.py
 
 FIRST_TABLES = ["orders", "parcels", "delivery_holds"]
 PARCEL_COUNT = 5000

@@ -1,12 +1,10 @@
 """Requests and session state that a gateway's link to its node loses at a bad moment."""
 
 import contextlib
-import os
 import re
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import psycopg
 import pytest
@@ -20,7 +18,7 @@ from harness.cluster import Cluster, start_walshift
 from harness.gateway import start_gateway
 from harness.server import parse_lsn
 from harness.system import wait_until
-from tests.fault.test_faults import PREVIOUS_RELEASE_BINARY
+from tests.releases import get_release_binary
 
 INSERT = "INSERT INTO items VALUES (1)"
 READ_MODES = """SELECT current_setting('transaction_isolation'),
@@ -289,10 +287,7 @@ def test_canceled_begin_does_not_commit_its_pipeline(shared_node, proxy, gateway
 
 
 def get_old_binary():
-    old_binary = Path(os.environ.get("WALSHIFT_OLD_BINARY", PREVIOUS_RELEASE_BINARY))
-    if not old_binary.exists():
-        pytest.skip(f"{old_binary} does not exist; `./run test` builds it")
-    return old_binary
+    return get_release_binary("0.2.0")
 
 
 @pytest.mark.parametrize("is_committed, is_gateway_old", [

@@ -1,7 +1,4 @@
-"""Bugs of logins, disks and recovery that stay open while a process runs the previous release.
-
-The cases that use that release pass if WALSHIFT_OLD_BINARY names the current binary.
-"""
+"""Bugs of logins, disks and recovery that stay open while a process runs release 0.2.0."""
 
 import contextlib
 import shutil

@@ -1,4 +1,4 @@
-"""Bugs that stay open while a node runs the previous release."""
+"""Bugs that stay open while a node runs release 0.2.0."""
 
 import contextlib
 import struct

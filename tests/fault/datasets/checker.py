@@ -3,15 +3,14 @@
 import bisect
 import collections
 import itertools
-from collections.abc import Iterator
 
 from tests.fault.datasets import DATASETS
 from tests.fault.datasets.model import Model
 from tests.fault.history import (ERROR, SUCCESS, Creation, DatasetChange, DatasetCommits,
-                                 DatasetRead, History, RunningMaximum, Stream, Transfer, Violation)
+                                 DatasetRead, RunningMaximum, Stream, Transfer, Violation)
 
 
-def check_datasets(history: History) -> Iterator[Violation]:
+def check_datasets(history):
     changes, final_commits = history.select(DatasetChange), history.select(DatasetCommits, SUCCESS)
     if not changes and not final_commits:
         return
@@ -19,8 +18,7 @@ def check_datasets(history: History) -> Iterator[Violation]:
         yield Violation("equal data", "the nodes do not end with one list of dataset commits")
         return
     for field in "sequence_value", "xid":
-        for value, count in collections.Counter(getattr(change, field)
-                                                for change in changes).items():
+        for value, count in collections.Counter(getattr(each, field) for each in changes).items():
             if value is not None and count > 1:
                 yield Violation("no repeated value", f"{count} transactions got {field} {value}")
     for name in DATASETS:
@@ -37,38 +35,34 @@ def check_datasets(history: History) -> Iterator[Violation]:
 class DatasetChecker:
     """Each check yields violations. `commit_rows` defines what has committed."""
 
-    def __init__(self, history: History, name: str,
-                 commit_rows: list[tuple[int, str, int]]) -> None:
+    def __init__(self, history, name, commit_rows):
         self.history, self.name, self.dataset = history, name, DATASETS[name]
         self.versions = {change_id: version for change_id, dataset, version in commit_rows
                          if dataset == name}
-        self.changes = {change.id: change for change in history.select(DatasetChange)
-                        if change.dataset == name}
-        self.commits = [self.changes[change_id] for change_id in self.versions
-                        if change_id in self.changes]
-        self.reads = [read for read in history.select(DatasetRead, SUCCESS) if read.dataset == name]
-        other_ids = {change.id for change in history.select(DatasetChange)} - self.changes.keys()
+        self.changes = {each.id: each for each in history.select(DatasetChange)
+                        if each.dataset == name}
+        self.commits = [self.changes.get(change_id) for change_id in self.versions]
+        self.reads = [each for each in history.select(DatasetRead, SUCCESS) if each.dataset == name]
+        other_ids = {each.id for each in history.select(DatasetChange)} - self.changes.keys()
         self.streams = [
-            (stream, [delivery for delivery in stream.dataset_deliveries
-                      if delivery.change_id not in other_ids]
+            (stream, [each for each in stream.dataset_deliveries if each.change_id not in other_ids]
              ) for stream in history.select(Stream) if "datasets" in stream.publication_names]
 
-    def replay_commits(self) -> tuple[list[list[str]], list[str]]:
+    def replay_commits(self):
         """Returns the digests of the queries and those of the changes, indexed by version."""
         model, table_digests, change_digests = Model(), [], []
         for steps in itertools.chain([self.dataset.SETUP], (
-                self.dataset.plan_change(commit.version, commit.id) for commit in self.commits)):
+                self.dataset.plan_change(each.version, each.id) for each in self.commits)):
             change_digests.append(model.apply_steps(steps))
             table_digests.append([model.tables[table].format_digest()
                                   for table, _ in self.dataset.QUERIES])
         return table_digests, change_digests
 
-    def check_commits(self) -> Iterator[Violation]:
-        for request in self.changes.values():
-            if request.outcome == SUCCESS and request.id not in self.versions:
-                yield Violation("no lost commit", f"{request} is not in the final state")
-        for change_id, version in self.versions.items():
-            change = self.changes.get(change_id)
+    def check_commits(self):
+        for change in self.changes.values():
+            if change.outcome == SUCCESS and change.id not in self.versions:
+                yield Violation("no lost commit", f"{change} is not in the final state")
+        for (change_id, version), change in zip(self.versions.items(), self.commits):
             if (not change or not change.commit_time or change.outcome == ERROR
                     or change.version != version):
                 yield Violation("no phantom commit", f"version {version} of {self.name} is "
@@ -76,7 +70,7 @@ class DatasetChecker:
         if list(self.versions.values()) != list(range(1, len(self.versions) + 1)):
             yield Violation("no lost update", f"the versions of {self.name} repeat or have a gap")
 
-    def check_contents(self, table_digests: list[list[str]]) -> Iterator[Violation]:
+    def check_contents(self, table_digests):
         """Every access path shows the columns and rows of the version in the same snapshot."""
         for read in self.reads:
             if read.version >= len(table_digests) or (
@@ -85,20 +79,20 @@ class DatasetChecker:
             elif read.digests != table_digests[read.version]:
                 yield Violation(self.name, f"{read} differs from {table_digests[read.version]}")
 
-    def check_read_versions(self) -> Iterator[Violation]:
+    def check_read_versions(self):
         known_versions = RunningMaximum(
-            [(operation.end_time, operation.version) for operation in self.reads + self.commits
-             if operation.outcome == SUCCESS]
-            + [(delivery.time, self.versions.get(delivery.change_id, 0))
-               for _, deliveries in self.streams for delivery in deliveries])
+            [(each.end_time, each.version) for each in self.reads + self.commits
+             if each.outcome == SUCCESS]
+            + [(each.time, self.versions.get(each.change_id, 0))
+               for _, deliveries in self.streams for each in deliveries])
         for read in self.reads:
             if read.is_final and read.version != len(self.commits):
                 yield Violation("equal data", f"{read} is not version {len(self.commits)}")
             elif read.is_on_primary and read.version < known_versions.get_before(read.start_time):
                 yield Violation("no stale read", f"{read} precedes a version that a client knew")
 
-    def check_deliveries(self, change_digests: list[str]) -> Iterator[Violation]:
-        lsns: dict[int, int] = {}
+    def check_deliveries(self, change_digests):
+        lsns = {}
         for stream, deliveries in self.streams:
             previous_version = None
             for delivery in deliveries:
@@ -116,20 +110,17 @@ class DatasetChecker:
                                     f"{delivery.end_lsn}, after version {previous_version}")
                 previous_version = version
 
-    def check_slot_contents(self) -> Iterator[Violation]:
+    def check_slot_contents(self):
         """A slot has each version from its creation or snapshot to its last delivered transfer."""
-        transfer_times = {transfer.id: transfer.commit_time
-                          for transfer in self.history.select(Transfer)}
-        commit_times = [commit.commit_time for commit in self.commits]
+        transfer_times = {each.id: each.commit_time for each in self.history.select(Transfer)}
+        commit_times = [each.commit_time for each in self.commits]
         acknowledged_versions = RunningMaximum(
-            (commit.end_time, commit.version)
-            for commit in self.commits if commit.outcome == SUCCESS)
+            (each.end_time, each.version) for each in self.commits if each.outcome == SUCCESS)
         snapshot_versions = {read.slot: read.version for read in self.reads}
-        slot_versions: dict[str, set[int]] = collections.defaultdict(set)
-        last_times: dict[str, float] = collections.defaultdict(float)
+        slot_versions, last_times = collections.defaultdict(set), collections.defaultdict(float)
         for stream, deliveries in self.streams:
             slot_versions[stream.slot].update(
-                filter(None, (self.versions.get(delivery.change_id) for delivery in deliveries)))
+                filter(None, (self.versions.get(each.change_id) for each in deliveries)))
             for delivery in stream.deliveries[-1:]:
                 last_times[stream.slot] = max(last_times[stream.slot],
                                               transfer_times.get(delivery.transfer_id) or 0)
