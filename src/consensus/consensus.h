@@ -14,6 +14,10 @@
 
 namespace walshift::consensus {
 
+// A standby that lacks less committed WAL than this has no backlog: a paced stream delays half of
+// it.
+inline constexpr uint64_t kMinBacklogSize = uint64_t{256} << 10;
+
 struct Configuration {
   NodeId node_id = kNoNode;
   // Includes this node, and applies until the log has a membership record. Lower ids stand for
@@ -213,7 +217,8 @@ class Consensus {
   // Returns whether the primary appears to commit without this standby's acknowledgments.
   bool can_peers_commit() const;
 
-  // Returns whether the latest heartbeat has shown commits that this standby has not received.
+  // Returns whether the latest heartbeat has shown kMinBacklogSize bytes of commits that this
+  // standby has not received.
   bool has_backlog() const;
   Lsn get_heartbeat_commit_lsn() const { return heartbeat_commit_lsn_; }
 

@@ -163,7 +163,7 @@ bool Consensus::can_peers_commit() const {
 }
 
 bool Consensus::has_backlog() const {
-  return !is_primary() && !conflict_ && heartbeat_commit_lsn_ > commit_lsn_;
+  return !is_primary() && !conflict_ && heartbeat_commit_lsn_ >= commit_lsn_ + kMinBacklogSize;
 }
 
 size_t Consensus::count_required_receivers() const {

@@ -117,7 +117,7 @@ void Archiver::record_progress(const archive::ArchiveWriter& writer, Lsn archive
 Lsn Archiver::find_cluster_required_lsn(const replication::Status& status) const {
   Lsn required_lsn = required_lsn_;
   for (const replication::PeerStatus& peer : status.peers) {
-    required_lsn = std::min(required_lsn, peer.storage.unarchived_lsn);
+    required_lsn = std::min(required_lsn, peer.archive.unarchived_lsn);
   }
   return required_lsn;
 }

@@ -11,18 +11,12 @@
 namespace walshift::node {
 
 constexpr Duration kDiskCheckInterval = 200ms;
-<<<<<<< HEAD
 // Covers a checkpoint and the removal of its WAL.
 constexpr Duration kMaxStreamPause = 10s;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 constexpr Duration kReportInterval = 1s;
 // Even a full disk retains the WAL of members and archives that keep up.
 constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
 constexpr uint64_t kMinArchiveWalKeepSize = uint64_t{32} << 20;
-// Of committed WAL on a standby with little space. Enough to occupy replay until the next check.
-constexpr uint64_t kMaxUnappliedSize = uint64_t{64} << 20;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
                          const Replayer& replayer, Checkpointer& checkpointer)
@@ -31,36 +25,24 @@ DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::
       store_(store),
       replayer_(replayer),
       checkpointer_(checkpointer),
-<<<<<<< HEAD
       soft_pause_deadline_(make_deadline(kMaxStreamPause)),
       hard_pause_deadline_(soft_pause_deadline_),
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
       max_peer_wal_keep_size_(options.disk.max_peer_wal_keep_size),
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       worker_("disk-monitor", [this] { run_checks(); }) {}
 
 void DiskMonitor::run_checks() {
   bool has_recovered = false;
   TimePoint report_deadline;
   while (true) {
-<<<<<<< HEAD
-    limit_backlog();
-    check_free_space();
-    check_store_files();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    check_free_space();
-=======
-    const Lsn applied_lsn = node_.get_database().get_applied_watermark().get_lsn();
-    const DiskSpace space = get_disk_space(options_.directory);
     if (get_monotonic_time() >= report_deadline) {
       report_deadline = make_deadline(kReportInterval);
-      node_.get_replicator().announce_storage(
-          {space.get_usable_size(), applied_lsn, node_.get_archiver().get_required_lsn()});
+      node_.get_replicator().announce_archive({node_.get_archiver().get_required_lsn()});
     }
+    limit_backlog();
+    const DiskSpace space = get_disk_space(options_.directory);
     limit_retention(space);
     check_free_space(space);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+    check_store_files();
     check_corruption();
     if (!has_recovered && node_.get_role() != Role::kRecovering) {
       has_recovered = true;
@@ -71,7 +53,6 @@ void DiskMonitor::run_checks() {
   }
 }
 
-<<<<<<< HEAD
 // A standby that catches up receives WAL faster than checkpoints remove it, and they need space.
 void DiskMonitor::limit_backlog() {
   wal::Wal& wal = node_.get_wal();
@@ -98,10 +79,6 @@ void DiskMonitor::limit_backlog() {
                            compute_limit(space.reserve_size / 4 * 3, 3, hard_pause_deadline_));
 }
 
-void DiskMonitor::check_free_space() {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void DiskMonitor::check_free_space() {
-=======
 void DiskMonitor::limit_retention(const DiskSpace& space) {
   wal::Wal& wal = node_.get_wal();
   replication::Replicator& replicator = node_.get_replicator();
@@ -116,15 +93,9 @@ void DiskMonitor::limit_retention(const DiskSpace& space) {
   if (wal_size > keep_size) {
     wal.remove_unretained_segments();
   }
-  // A standby that catches up receives WAL faster than it can apply and remove it.
-  wal.set_replication_paused(wal_size > keep_size && !replayer_.has_failed() &&
-                             replicator.get_commit_watermark().get_lsn() >
-                                 node_.get_database().get_applied_watermark().get_lsn() +
-                                     kMaxUnappliedSize);
 }
 
 void DiskMonitor::check_free_space(const DiskSpace& space) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   wal::Wal& wal = node_.get_wal();
   if (space.available_size < space.reserve_size &&
       wal.get_flush_watermark().get_lsn() >

@@ -51,22 +51,6 @@ bool try_quarantine_records(const NodeOptions& options, Lsn end_lsn) {
   return can_truncate;
 }
 
-// A standby stores each chunk three times: in its WAL, staged, and drained. Its report accounts for
-// the first two copies of the chunks that it had applied.
-void check_standby_space(const replication::Status& status, Lsn insert_lsn, uint64_t chunk_size) {
-  for (const replication::PeerStatus& peer : status.peers) {
-    const uint64_t unapplied_size =
-        std::min(chunk_size, subtract_saturating(insert_lsn, peer.storage.applied_lsn));
-    if (peer.is_reachable && chunk_size + 2 * unapplied_size >= peer.storage.usable_size) {
-      throw Error(
-          sql_state::kDiskFull,
-          "not enough disk space for a large transaction on standby \"{}\": {} bytes are usable",
-          status.membership.find_member(peer.id)->name, peer.storage.usable_size)
-          .with_hint("Free disk space there, or divide the changes among several transactions.");
-    }
-  }
-}
-
 wal::WalOptions make_wal_options(const NodeOptions& options, Lsn redo_lsn) {
   return {.directory = get_wal_directory(options.directory),
           .redo_lsn = redo_lsn,
@@ -87,27 +71,11 @@ namespace {
 // Exceeds the time from the loss of a primary to the election of its successor.
 constexpr Duration kFailoverTimeout = 2s;
 
-<<<<<<< HEAD
-Lsn verify_replay_range(Lsn oldest_lsn, Lsn end_lsn, Lsn applied_lsn, Lsn redo_lsn) {
-  const Lsn stored_lsn = std::max(applied_lsn, wal::kFirstLsn);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-}  // namespace
-
-Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn) {
-  const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
-  const Lsn end_lsn = wal.get_flush_watermark().get_lsn();
-  const Lsn stored_lsn = std::max(store.get_applied_lsn(), wal::kFirstLsn);
-=======
 // A reseeded node gets this much WAL for the sake of other members that lag.
 constexpr uint64_t kMaxSeededPeerWalSize = uint64_t{4} << 30;
 
-}  // namespace
-
-Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn) {
-  const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
-  const Lsn end_lsn = wal.get_flush_watermark().get_lsn();
-  const Lsn stored_lsn = std::max(store.get_applied_lsn(), wal::kFirstLsn);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+Lsn verify_replay_range(Lsn oldest_lsn, Lsn end_lsn, Lsn applied_lsn, Lsn redo_lsn) {
+  const Lsn stored_lsn = std::max(applied_lsn, wal::kFirstLsn);
   if (oldest_lsn > redo_lsn || redo_lsn > stored_lsn || stored_lsn > end_lsn) {
     throw Error(
         sql_state::kDataCorrupted,
@@ -177,17 +145,8 @@ transaction::SpillOptions Node::make_spill_options() const {
   options.get_usable_disk_size = [this] {
     return get_disk_space(options_.directory).get_usable_size();
   };
-<<<<<<< HEAD
   options.check_standby_disk_space = [this](uint64_t size) {
     slot_service_.check_standby_disk_space(size);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    const DiskSpace space = get_disk_space(options_.directory);
-    return subtract_saturating(space.available_size, space.reserve_size * 3 / 2);
-=======
-  options.check_standby_space = [this](uint64_t chunk_size) {
-    check_standby_space(replicator_.get_status(), wal_.get_insert_watermark().get_lsn(),
-                        chunk_size);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   };
   return options;
 }
@@ -232,15 +191,9 @@ void Node::start() {
                     slot_service_);
   checkpointer_.emplace(options_.checkpoint, directory_, wal_, *store_, database_, slot_service_,
                         *replayer_);
-<<<<<<< HEAD
+  archiver_->set_directory(options_.disk.archive_directory);
   set_backlog_limits(kInvalidLsn, kInvalidLsn);  // Until the monitor has measured the free space.
   disk_monitor_.emplace(options_, *this, *store_, *replayer_, *checkpointer_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  disk_monitor_.emplace(options_, *this, *replayer_, *checkpointer_);
-=======
-  archiver_->set_directory(options_.disk.archive_directory);
-  disk_monitor_.emplace(options_, *this, *replayer_, *checkpointer_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   replicator_.start();
   slot_service_.start();
   cache_warmer_->start();
@@ -292,33 +245,23 @@ std::vector<Problem> Node::list_problems() const {
                      "it from; mount its volume, or start the nodes that have the data",
                      options_.directory.native())});
   }
-<<<<<<< HEAD
   if (wal_.is_out_of_space()) {
     problems.push_back(
         {"disk_full", fmt::format("the disk of \"{}\" is full, so this node cannot accept writes "
                                   "as the primary; free space on it",
                                   options_.directory.native())});
   }
-  const std::lock_guard lock(migration_problem_mutex_);
-  // Without a quorum every statement fails, including the migration's.
-  if (migration_problem_ &&
-      std::ranges::count(problems, replication::describe_missing_quorum()) == 0) {
-    problems.push_back(*migration_problem_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard lock(migration_problem_mutex_);
-  if (migration_problem_) {
-    problems.push_back(*migration_problem_);
-=======
   // `cluster up` gives up on a recovering node that has a problem.
   if (const auto problem = archiver_->find_problem(); problem && get_role() != Role::kRecovering) {
     problems.push_back(*problem);
   }
   const LockGuard lock(problem_mutex_);
+  // Without a quorum every statement fails, including those of migrations and subscriptions.
+  const bool has_quorum = std::ranges::count(problems, replication::describe_missing_quorum()) == 0;
   for (const std::optional<Problem>& problem : {migration_problem_, subscription_problem_}) {
-    if (problem) {
+    if (problem && has_quorum) {
       problems.push_back(*problem);
     }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   if (!has_checksum_failure() && replayer_->has_failed()) {
     problems.push_back({"replay_failed",

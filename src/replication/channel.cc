@@ -44,16 +44,8 @@ Channel Channel::connect(runtime::EventLoop& loop, const Options& options, Incar
   std::string transcript = channel.write_hello(options, incarnation);
   transcript += channel.read_hello(options);
   channel.check_version();
-<<<<<<< HEAD
-  channel.write_frame(compute_proof(options.peer_secret, "client", transcript), {},
-                      options.election_timeout);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  channel.write_frame(compute_proof(options, "client", transcript), {}, options.election_timeout);
-  channel.verify_proof(options, compute_proof(options, "server", transcript));
-=======
   const std::string secret = options.peer_secret.list_values().front();
   channel.write_frame(compute_proof(secret, "client", transcript), {}, options.election_timeout);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   channel.verify_proof(options, "server", transcript);
   return channel;
 }
@@ -64,17 +56,8 @@ Channel Channel::accept(runtime::Socket socket, const Options& options, Incarnat
   std::string transcript = channel.read_hello(options);
   transcript += channel.write_hello(options, incarnation);
   channel.check_version();  // After the reply, from which the peer can report the cause too.
-<<<<<<< HEAD
-  channel.verify_proof(options, "client", transcript);
-  channel.write_frame(compute_proof(options.peer_secret, "server", transcript), {},
-                      options.election_timeout);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  channel.verify_proof(options, compute_proof(options, "client", transcript));
-  channel.write_frame(compute_proof(options, "server", transcript), {}, options.election_timeout);
-=======
   const std::string secret = channel.verify_proof(options, "client", transcript);
   channel.write_frame(compute_proof(secret, "server", transcript), {}, options.election_timeout);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   return channel;
 }
 
@@ -152,23 +135,6 @@ void Channel::check_version() const {
   }
 }
 
-<<<<<<< HEAD
-void Channel::verify_proof(const Options& options, std::string_view role,
-                           const std::string& transcript) {
-  const std::string_view proof = read_frame(options.election_timeout);
-  const auto is_proof_of = [&](std::string_view secret) {
-    return are_secrets_equal(proof, compute_proof(secret, role, transcript));
-  };
-  if (!is_proof_of(options.peer_secret) &&
-      (options.alternate_peer_secret.empty() || !is_proof_of(options.alternate_peer_secret))) {
-    throw Error(sql_state::kInvalidAuthorizationSpecification,
-                "peer authentication failed for node id {}: the peer secrets differ", peer_id_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void Channel::verify_proof(const Options& options, std::string_view expected_proof) {
-  if (!are_secrets_equal(read_frame(options.election_timeout), expected_proof)) {
-    throw Error(sql_state::kInvalidAuthorizationSpecification,
-                "peer authentication failed for node id {}: the peer secrets differ", peer_id_);
-=======
 std::string Channel::verify_proof(const Options& options, std::string_view role,
                                   const std::string& transcript) {
   const std::string_view proof = read_frame(options.election_timeout);
@@ -177,7 +143,6 @@ std::string Channel::verify_proof(const Options& options, std::string_view role,
       is_authenticated_ = true;
       return secret;
     }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   throw Error(sql_state::kInvalidAuthorizationSpecification,
               "peer authentication failed for node id {}: the peer secrets differ", peer_id_);

@@ -84,10 +84,9 @@ bool Receiver::receive_from(NodeId source_id) {
   runtime::check_interrupts();  // If this task has been replaced, `source_id` may be kNoNode.
   Channel channel =
       Channel::connect(loop_, options_, incarnation_, source_id, ChannelPurpose::kWalStream);
-<<<<<<< HEAD
   const bool is_fallback = source_id != upstream_id_;
   const TimePoint retry_time = make_deadline(2 * options_.election_timeout);
-  return receive_wal_stream(channel, wal_, consensus_, options_.election_timeout, [&](size_t size) {
+  const auto should_stop = [&](size_t size) {
     if (std::exchange(may_have_partial_seed_, false)) {
       loop_.spawn([this] {
         if (!is_reseeding_) {
@@ -104,7 +103,9 @@ bool Receiver::receive_from(NodeId source_id) {
       runtime::sleep_for(options_.heartbeat_interval / 4);
     }
     return is_fallback && size == 0 && get_monotonic_time() >= retry_time;
-  });
+  };
+  return receive_wal_stream(channel, wal_, consensus_, options_.election_timeout, progress_,
+                            should_stop);
 }
 
 // A backlog that fills the disk would delay commits forever.
@@ -128,11 +129,6 @@ void Receiver::receive_from_other_members() {
       runtime::check_interrupts();  // The upstream's failure has been logged.
     }
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  receive_wal_stream(channel, wal_, consensus_, options_.election_timeout);
-=======
-  receive_wal_stream(channel, wal_, consensus_, options_.election_timeout, progress_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 // The node may have been elected during the download, and must not forget a record that it has.

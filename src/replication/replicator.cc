@@ -26,13 +26,7 @@ namespace {
 constexpr size_t kMaxHandshakeCount = 64;
 constexpr Duration kMembershipChangeTimeout = 10s;
 constexpr Duration kCommitSaveInterval = 1s;
-<<<<<<< HEAD
 constexpr Duration kDiskFullRetryInterval = 200ms;
-constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 // The first byte of a frame on a control channel.
 enum class ControlTag : char {
@@ -40,7 +34,7 @@ enum class ControlTag : char {
   kApplication = 'a',
   kClientAddress = 'd',
   kHotSet = 'h',
-  kStorageReport = 's',
+  kArchiveReport = 's',
   kLowLagRequest = 'l'
 };
 
@@ -124,7 +118,6 @@ class Replicator::Implementation final : private consensus::Environment {
   bool is_inside_record(Lsn lsn) const override { return wal_.is_inside_record(lsn); }
   TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
   TimePoint get_read_wait_start() const override { return options_.get_read_wait_start(); }
-<<<<<<< HEAD
   bool is_disk_full() const override { return wal_.is_out_of_space(); }
   consensus::LinkQuality get_link_quality(NodeId peer_id) const override {
     return network_.get_link_quality(peer_id);
@@ -132,13 +125,7 @@ class Replicator::Implementation final : private consensus::Environment {
   consensus::DiskReport get_disk_report() const override {
     return {oldest_lsn_, usable_disk_size_};
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  consensus::LinkQuality get_link_quality(NodeId peer_id) const override {
-    return network_.get_link_quality(peer_id);
-  }
   bool has_cold_caches() const override { return options_.has_cold_caches(); }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   consensus::ReplayProgress get_replay_progress() const override {
     return listener_.get_replay_progress();
   }
@@ -314,12 +301,7 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
-<<<<<<< HEAD
   // A primary has every commit, and its own first one may need the node that asks for the seed.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  // A forced or restored primary commits nothing until it has seeded another member.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void check_caught_up() const {
     if (!consensus_.is_primary() &&
         (catch_up_lsn_ == kInvalidLsn || commit_watermark_.get_lsn() < catch_up_lsn_)) {
@@ -330,6 +312,7 @@ class Replicator::Implementation final : private consensus::Environment {
 
   void handle_connection_change(const Channel& channel, bool is_connected) {
     const NodeId peer_id = channel.get_peer_id();
+    peer_incarnations_[peer_id] = channel.get_peer_incarnation();
     consensus_.set_peer_version(peer_id, channel.get_version());
     if (is_connected && channel.get_version() >= kFormatVersion2) {
       network_.send_frame(peer_id,
@@ -357,11 +340,11 @@ class Replicator::Implementation final : private consensus::Environment {
       client_addresses_[peer_id] = frame.substr(1);
       return;
     }
-    if (static_cast<ControlTag>(frame.front()) == ControlTag::kStorageReport) {
-      const auto report = codec::decode<StorageReport>(frame.substr(1), "a storage report",
+    if (static_cast<ControlTag>(frame.front()) == ControlTag::kArchiveReport) {
+      const auto report = codec::decode<ArchiveReport>(frame.substr(1), "an archive report",
                                                        sql_state::kProtocolViolation);
       const LockGuard lock(mutex_);
-      storage_reports_[peer_id] = report;
+      archive_reports_[peer_id] = report;
       return;
     }
     if (static_cast<ControlTag>(frame.front()) == ControlTag::kLowLagRequest) {
@@ -391,7 +374,7 @@ class Replicator::Implementation final : private consensus::Environment {
     }
     next_low_lag_request_time_ = now + StreamPacer::kLowLagDuration / 4;
     loop_.post([this] {
-      if (network_.get_peer_version(get_status_on_loop().upstream_id) >= kFormatVersion2) {
+      if (network_.get_peer_version(get_status_on_loop().upstream_id) >= kFormatVersion4) {
         network_.send_frame(get_status_on_loop().upstream_id,
                             std::string(1, static_cast<char>(ControlTag::kLowLagRequest)));
       }
@@ -483,14 +466,8 @@ class Replicator::Implementation final : private consensus::Environment {
       network_.set_has_primary(leadership.primary_id != kNoNode);
       update_contacts();
     }
-<<<<<<< HEAD
     if (has_leadership_changed || upstream_id != upstream_id_) {
       upstream_id_ = upstream_id;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    if (has_leadership_changed || upstream_id != status_.upstream_id) {
-=======
-    if (has_leadership_changed || upstream_id != get_status_on_loop().upstream_id) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       if (upstream_id != kNoNode) {
         log_info("upstream is {}", get_member(options_, upstream_id).name);
       }
@@ -579,7 +556,6 @@ class Replicator::Implementation final : private consensus::Environment {
     } else {
       problems.push_back(describe_problem(*wait));
     }
-<<<<<<< HEAD
     const std::optional<std::string> stall_cause = receiver_.find_stall_cause();
     if (stall_cause) {
       problems.push_back(describe_stalled_stream(*stall_cause));
@@ -592,20 +568,13 @@ class Replicator::Implementation final : private consensus::Environment {
     // A forced or restored primary has no quorum until a standby has copied its data.
     const bool lacks_quorum =
         now >= quorum_deadline_ &&
-        wal_.get_term_at(commit_watermark_.get_lsn()) == status_.leadership.term;
+        wal_.get_term_at(commit_watermark_.get_lsn()) == get_status_on_loop().leadership.term;
     if (lacks_quorum) {
       problems.push_back(describe_missing_quorum());
     }
-    if (problems != status_.problems) {
-      const std::lock_guard lock(mutex_);
-      status_.is_stream_stalled = stall_cause.has_value();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    if (problems != status_.problems) {
-      const std::lock_guard lock(mutex_);
-=======
     if (problems != get_status_on_loop().problems) {
       const LockGuard lock(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+      status_.is_stream_stalled = stall_cause.has_value();
       status_.problems = std::move(problems);
       lacks_quorum_ = lacks_quorum;
       status_changed_.notify_all();
@@ -615,7 +584,6 @@ class Replicator::Implementation final : private consensus::Environment {
   PeerStatus make_peer_status(NodeId id) {
     const consensus::MemberState& member = consensus_.get_member_state(id);
     const consensus::Acknowledgment& report = member.progress.acknowledgment;
-<<<<<<< HEAD
     return {id,
             member.is_connected,
             peer_incarnations_[id],
@@ -623,16 +591,6 @@ class Replicator::Implementation final : private consensus::Environment {
             report.upstream_id,
             member.version,
             report.disk};
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    return {id,
-            member.is_connected,
-            peer_incarnations_[id],
-            report.flush_position.lsn,
-            report.upstream_id,
-            member.version};
-=======
-    return {id, member.is_connected, report.flush_position.lsn, report.upstream_id, member.version};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   void update_contacts() {
@@ -673,12 +631,8 @@ class Replicator::Implementation final : private consensus::Environment {
   Listener& listener_;
   const std::string configured_address_ = get_member(options_, options_.node_id).peer_address;
   CommitFile commit_file_;
-<<<<<<< HEAD
   std::atomic<bool> is_stopping_ = false;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   std::atomic<uint64_t> peer_wal_keep_size_ = options_.max_peer_wal_keep_size;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // Published to other threads.
   runtime::Watermark commit_watermark_;
@@ -687,29 +641,15 @@ class Replicator::Implementation final : private consensus::Environment {
   std::atomic<Lsn> oldest_lsn_ = kMaxLsn;
   std::atomic<uint64_t> usable_disk_size_ = UINT64_MAX;
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
-<<<<<<< HEAD
-  std::mutex mutex_;
-  bool lacks_quorum_ = false;
-  Lsn heartbeat_commit_lsn_ = kInvalidLsn;
-  runtime::WaitQueue status_changed_;
-  Status status_;
-  std::map<NodeId, std::string> client_addresses_;
-  bool is_stopped_ = false;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::mutex mutex_;
-  runtime::WaitQueue status_changed_;
-  Status status_;
-  std::map<NodeId, std::string> client_addresses_;
-  bool is_stopped_ = false;
-=======
   std::atomic<TimePoint> next_low_lag_request_time_ = consensus::kNever;
   Mutex mutex_;
   runtime::WaitQueue status_changed_ GUARDED_BY(mutex_);
   Status status_ GUARDED_BY(mutex_);
   std::map<NodeId, std::string> client_addresses_ GUARDED_BY(mutex_);
-  std::map<NodeId, StorageReport> storage_reports_ GUARDED_BY(mutex_);
+  std::map<NodeId, ArchiveReport> archive_reports_ GUARDED_BY(mutex_);
   bool is_stopped_ GUARDED_BY(mutex_) = false;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  bool lacks_quorum_ GUARDED_BY(mutex_) = false;
+  Lsn heartbeat_commit_lsn_ GUARDED_BY(mutex_) = kInvalidLsn;
 
   // Only for the loop's thread.
   const std::unique_ptr<wal::RetentionHold> peer_hold_;
@@ -734,13 +674,8 @@ class Replicator::Implementation final : private consensus::Environment {
   bool is_own_address_verified_ = false;
   std::optional<Problem> address_problem_;
   TimePoint disk_wait_deadline_ = kNoDeadline;  // When the current DiskWait becomes a problem.
-<<<<<<< HEAD
   TimePoint quorum_deadline_ = kNoDeadline;     // The same for a primary's expired lease.
   std::map<NodeId, Incarnation> peer_incarnations_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::map<NodeId, Incarnation> peer_incarnations_;
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   size_t handshake_count_ = 0;
   runtime::HandshakeQueue handshakes_;
   FailureLog accept_failure_log_;
@@ -777,8 +712,9 @@ bool Replicator::wait_for_lease() const {
   const Leadership& leadership = implementation_->status_.leadership;
   const Term term = leadership.term;
   const auto is_deposed = [&] { return !leadership.is_primary || leadership.term != term; };
-  implementation_->status_changed_.wait_until(
-      lock, [&] { return has_lease() || is_deposed() || implementation_->lacks_quorum_; });
+  implementation_->status_changed_.wait_until(lock, [&]() REQUIRES(implementation_->mutex_) {
+    return has_lease() || is_deposed() || implementation_->lacks_quorum_;
+  });
   if (implementation_->lacks_quorum_ && !has_lease() && !is_deposed()) {
     throw Error(sql_state::kCannotConnectNow, "{}", describe_missing_quorum().message);
   }
@@ -802,31 +738,25 @@ void Replicator::continue_transfer() {
   });
 }
 
-<<<<<<< HEAD
 void Replicator::set_disk_report(const consensus::DiskReport& report) {
   implementation_->oldest_lsn_ = report.oldest_lsn;
   implementation_->usable_disk_size_ = report.usable_size;
 }
 
-void Replicator::release_peer_wal() {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void Replicator::release_peer_wal() {
-=======
 void Replicator::set_peer_wal_keep_size(uint64_t size) {
   implementation_->peer_wal_keep_size_ = size;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   const Lsn commit_lsn = get_commit_watermark().get_lsn();
   implementation_->peer_hold_->advance_to(subtract_saturating(commit_lsn, size));
 }
 
 uint64_t Replicator::get_peer_wal_keep_size() const { return implementation_->peer_wal_keep_size_; }
 
-void Replicator::announce_storage(StorageReport report) {
+void Replicator::announce_archive(ArchiveReport report) {
   Implementation& state = *implementation_;
-  state.loop_.post([&state, frame = static_cast<char>(ControlTag::kStorageReport) +
-                                    codec::encode(report, kFormatVersion2)] {
+  state.loop_.post([&state, frame = static_cast<char>(ControlTag::kArchiveReport) +
+                                    codec::encode(report, kFormatVersion4)] {
     for (const PeerStatus& peer : state.get_status_on_loop().peers) {
-      if (state.network_.get_peer_version(peer.id) >= kFormatVersion2) {
+      if (state.network_.get_peer_version(peer.id) >= kFormatVersion4) {
         state.network_.send_frame(peer.id, frame);
       }
     }
@@ -838,7 +768,7 @@ Status Replicator::get_status() const {
   Status status = implementation_->status_;
   for (PeerStatus& peer : status.peers) {
     peer.client_address = implementation_->client_addresses_[peer.id];
-    peer.storage = implementation_->storage_reports_[peer.id];
+    peer.archive = implementation_->archive_reports_[peer.id];
   }
   return status;
 }
@@ -847,23 +777,15 @@ Incarnation Replicator::get_incarnation() const { return implementation_->incarn
 
 bool Replicator::promote(TimePoint deadline) {
   Implementation& state = *implementation_;
-<<<<<<< HEAD
-  std::unique_lock lock(state.mutex_);
-  const auto is_finished = [&] { return state.status_.leadership.is_primary || state.is_stopped_; };
+  UniqueLock lock(state.mutex_);
+  const auto is_finished = [&]() REQUIRES(state.mutex_) {
+    return state.status_.leadership.is_primary || state.is_stopped_;
+  };
   // A successor accepts no writes until it has applied its backlog, so that must be short.
   constexpr Duration kMaxReplayLag = 1s;
   Lsn target_lsn = kInvalidLsn;
   TimePoint target_expiry;
   bool is_caught_up = false;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::unique_lock lock(state.mutex_);
-  const auto is_finished = [&] { return state.status_.leadership.is_primary || state.is_stopped_; };
-=======
-  UniqueLock lock(state.mutex_);
-  const auto is_finished = [&]() REQUIRES(state.mutex_) {
-    return state.status_.leadership.is_primary || state.is_stopped_;
-  };
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   do {
     const Lsn applied_lsn = state.listener_.get_replay_progress().applied_lsn;
     const bool is_expired = get_monotonic_time() >= target_expiry;

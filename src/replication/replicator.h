@@ -59,7 +59,7 @@ class Replicator {
   uint64_t get_peer_wal_keep_size() const;
 
   // Sends `report` to the peers, for their PeerStatus. Does not block.
-  void announce_storage(StorageReport report);
+  void announce_archive(ArchiveReport report);
 
   Status get_status() const;
   Incarnation get_incarnation() const;

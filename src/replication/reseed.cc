@@ -331,7 +331,13 @@ ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
   return {end_lsn, reused_size};
 }
 
-<<<<<<< HEAD
+Path get_partial_seed_directory(const Path& directory) { return directory / kPartialSeedDirectory; }
+
+void complete_seed(const Path& directory) {
+  fs::rename(get_partial_seed_directory(directory), directory / kCompleteSeedDirectory);
+  sync_directory(directory);
+}
+
 void mark_seed_as_repair(const Path& directory) {
   run_file_operation([&] { write_file_atomically(directory / kRepairMarkerName, ""); });
 }
@@ -349,14 +355,6 @@ void discard_partial_seed(const Path& directory) {
     fs::rename(directory / kPartialSeedDirectory, discarded_directory, error);
     run_blocking([&] { fs::remove_all(discarded_directory, error); });
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-Path get_partial_seed_directory(const Path& directory) { return directory / kPartialSeedDirectory; }
-
-void complete_seed(const Path& directory) {
-  fs::rename(get_partial_seed_directory(directory), directory / kCompleteSeedDirectory);
-  sync_directory(directory);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 Path get_witness_stamp_path(const Path& directory) {

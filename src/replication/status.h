@@ -47,18 +47,17 @@ struct StandbyProgress {
   LagMeter replay_lag;
 };
 
-// What each member of version 4 regularly tells the others about its disk and its archive.
-struct StorageReport {
-  uint64_t usable_size = UINT64_MAX;  // The disk space that large transactions may use.
-  Lsn applied_lsn = kInvalidLsn;      // When usable_size was measured.
-  Lsn unarchived_lsn = kMaxLsn;       // Its archive needs the WAL from here; kMaxLsn without one.
+// What each member of version 4 regularly tells the others about its archive.
+struct ArchiveReport {
+  Lsn unarchived_lsn = kMaxLsn;  // The archive needs the WAL from here; kMaxLsn without one.
 
-  auto get_fields() { return std::tie(usable_size, applied_lsn, unarchived_lsn); }
+  auto get_fields() { return std::tie(unarchived_lsn); }
 };
 
 struct PeerStatus {
   NodeId id = kNoNode;
   bool is_reachable = false;
+  Incarnation incarnation = 0;  // Of the latest connection.
   // The peer's latest report. Known only on the primary.
   Lsn flush_lsn = kInvalidLsn;
   NodeId upstream_id = kNoNode;
@@ -66,7 +65,7 @@ struct PeerStatus {
   consensus::DiskReport disk;               // From the latest report.
   std::string client_address;               // Empty until the peer has announced it.
   StandbyProgress progress;
-  StorageReport storage;  // The last one, also of an unreachable peer.
+  ArchiveReport archive;  // The last one, also of an unreachable peer.
 };
 
 struct Status {

@@ -14,9 +14,9 @@ using runtime::Watermark;
 constexpr size_t kMaxBatchSize = size_t{256} << 10;
 // A backlog of this size is not delayed: a larger frame would save little.
 constexpr size_t kMaxDelayedSize = size_t{128} << 10;
+static_assert(kMaxDelayedSize < consensus::kMinBacklogSize);
 // Bounds the memory of a receiver whose disk is slower than the network.
 constexpr size_t kMaxUnflushedSize = size_t{16} << 20;
-constexpr Duration kPausePollInterval = 20ms;
 
 enum class FrameKind : uint8_t {
   kBatch,
@@ -204,18 +204,10 @@ wal::LogPosition validate_records(wal::LogPosition previous, std::string_view re
 }
 
 void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& commit_watermark,
-<<<<<<< HEAD
-                     Duration idle_timeout) {
-  const StreamRequest request =
-      decode_request(channel.read_frame(idle_timeout), channel.get_version());
-||||||| f3cb858 (Restore the tree of 0.2.0)
-                     Duration idle_timeout) {
-  const StreamRequest request = decode_request(channel.read_frame(idle_timeout));
-=======
                      StreamPacer& pacer, Duration idle_timeout, StreamProgress& progress) {
   const absl::Cleanup reset_progress = [&progress] { progress = {}; };
-  const StreamRequest request = decode_request(channel.read_frame(idle_timeout));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  const StreamRequest request =
+      decode_request(channel.read_frame(idle_timeout), channel.get_version());
   FrameKind kind = FrameKind::kLogMismatch;
   try {
     Sender(channel, wal, commit_watermark, pacer, idle_timeout, progress).run(request);
@@ -234,17 +226,10 @@ void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& com
   }
 }
 
-<<<<<<< HEAD
 bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout, const std::function<bool(size_t)>& should_stop) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout) {
-=======
-void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout, StreamProgress& progress) {
+                        Duration idle_timeout, StreamProgress& progress,
+                        const std::function<bool(size_t)>& should_stop) {
   const absl::Cleanup reset_progress = [&progress] { progress = {}; };
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   wal::LogPosition position = wal.get_insert_position();
   channel.write_frame(encode_request(wal, position, channel.get_version()), {}, idle_timeout);
   while (true) {
@@ -285,9 +270,6 @@ void receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& c
     }
     if (end.lsn > kMaxUnflushedSize) {
       wal.get_flush_watermark().wait_for(end.lsn - kMaxUnflushedSize);
-    }
-    while (wal.is_replication_paused()) [[unlikely]] {
-      runtime::sleep_for(kPausePollInterval);
     }
     if (records.size() >= kMaxBatchSize / 8) {
       runtime::Task::get_current().yield();

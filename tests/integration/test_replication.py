@@ -90,29 +90,14 @@ def test_paused_primary_answers_no_stale_read(cluster):
         connection.execute("SELECT count(*) FROM events")
         primary.pause()
         wait_for_commits()
-<<<<<<< HEAD
         current_count = max(node.fetch_value("SELECT count(*) FROM events")
                             for node in cluster.nodes if node is not primary)
         connection.pgconn.send_query(b"SELECT count(*) FROM events")
-||||||| f3cb858 (Restore the tree of 0.2.0)
-        connection.pgconn.send_query(b"SELECT count(*) FROM events")
-=======
-        cluster.get_primary().execute("INSERT INTO events VALUES (-1)")
-        connection.pgconn.send_query(b"SELECT count(*) FROM events WHERE id = -1")
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
         primary.resume()
-<<<<<<< HEAD
         # The node can also relay the session before it reads the query. The answer is then current.
         result = connection.pgconn.get_result()
         assert (result.status == psycopg.pq.ExecStatus.FATAL_ERROR
                 or int(result.get_value(0, 0)) >= current_count)
-||||||| f3cb858 (Restore the tree of 0.2.0)
-        assert connection.pgconn.get_result().status == psycopg.pq.ExecStatus.FATAL_ERROR
-=======
-        # The session can move to the new primary before it reads the query.
-        result = connection.pgconn.get_result()
-        assert result.status == psycopg.pq.ExecStatus.FATAL_ERROR or result.get_value(0, 0) == b"1"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
         wait_until(lambda: primary in cluster.get_standbys(), "the former primary to rejoin")
 
 

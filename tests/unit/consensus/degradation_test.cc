@@ -69,9 +69,6 @@ TEST_P(DegradationTest, EquallyLossyLinksCauseNoTransfer) {
   EXPECT_TRUE(keeps_primary(1, 5s));
 }
 
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 TEST_P(DegradationTest, FailoverEndsOnAWarmNode) {
   cluster.get_node(2).is_cold = cluster.get_node(4).is_cold = true;
   cluster.run_for(200ms);
@@ -109,7 +106,6 @@ TEST_P(DegradationTest, DegradedPrimaryPrefersAWarmSuccessor) {
   EXPECT_TRUE(run_until_primary(3, 2s));
 }
 
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 TEST_P(DegradationTest, ShortStallsCauseNoTransfer) {
   for (int index = 0; index < 10; ++index) {
     first_node.is_disk_stalled = true;

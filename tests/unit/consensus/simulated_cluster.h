@@ -55,12 +55,8 @@ class SimulatedCluster {
     LinkQuality get_link_quality(NodeId peer_id) const override {
       return lossy_peer_ids.contains(peer_id) ? LinkQuality::kLossy : LinkQuality::kLossless;
     }
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
     bool has_cold_caches() const override { return is_cold; }
     bool prepare_transfer() override { return !has_open_transactions; }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     void begin_term(Term term) override;
     void end_term() override { open_term = 0; }
     void append_membership(Term term, std::string_view payload) override;
@@ -95,7 +91,6 @@ class SimulatedCluster {
     size_t syncing_count = 0;
     size_t save_count = 0;
     TimePoint read_started_at = kNoDeadline;
-    std::set<NodeId> lossy_peer_ids;
     bool is_cold = false;
     bool has_open_transactions = false;
     bool is_replay_stalled = false;

@@ -38,7 +38,6 @@ TEST_F(LossEstimatorTest, LinkIsLossyAboveOnePercentAlsoWhenTheCountersWrap) {
 }
 
 TEST_F(LossEstimatorTest, UnnecessaryRetransmissionsAreNoLoss) {
-<<<<<<< HEAD
   EXPECT_EQ(run_for(5s, 10, 1), kLossy);
   EXPECT_EQ(run_for(1s, 10, -5), kUnknown);
 }
@@ -48,11 +47,6 @@ TEST_F(LossEstimatorTest, OccasionalOutagesAreNoLossyLink) {
     EXPECT_EQ(run_for(2s, 10, 3), kUnknown);
     EXPECT_EQ(run_for(15s, 10, 0), kUnknown);
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  EXPECT_EQ(run_for(1s, 10, 3), kLossy);
-  EXPECT_EQ(run_for(1s, 10, -3), kUnknown);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace
