@@ -10,7 +10,7 @@ schedule, so no command crosses machines. A fault that overruns its interval the
 
 Figures are the slowest transaction of each drill, in ms, with the method of `docs/performance.md`. Four sets
 of six VMs were used (A to D), so builds did not alternate. Each listed run passed the checker. They have uniform
-inventory keys; [later runs](runs-0.2.0-drills.md) have the reserved mix.
+inventory keys; later runs (`2f34b4c:journal/runs-0.2.0-drills.md`) have the reserved mix.
 
 | Build, VMs, path | Drill | Runs |
 |---|---|---|

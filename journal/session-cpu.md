@@ -108,5 +108,5 @@ In one of them the p99.9 in switches exceeded 1.2 times that between them.
   of its CPU time. A backlog of 8 statements per thread delays each round trip while row locks are held.
   Waking threads by the backlog's age might raise that rate at some cost in CPU time; this was not tried.
 - The pipelined ledger reached 60,000/s instead of 100,000 in the checked run, in which pgbench wrote its log
-  to the servers' disk. We suspected that log, but a [run](runs-0.2.0-loopback.md#other-schemas) with
+  to the servers' disk. We suspected that log, but a run (`2f34b4c:journal/runs-0.2.0-loopback.md`) with
   `--client-directory` reached 57,804. The cause is unknown.

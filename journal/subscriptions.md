@@ -63,4 +63,4 @@ machine, in two runs:
 
 A small buffer would limit distant publishers, so the pause is now 10 ms. In three alternating runs of the
 mix there, the publisher's system time fell from 4.6-5.5 to 3.7-5.0 µs, and the rates (22,300-27,100 and
-24,500-33,600) overlap. On 32 cores, Walshift [then applied](runs-0.2.0-loopback.md#subscription) 55,886-88,015.
+24,500-33,600) overlap. On 32 cores, Walshift then applied (`2f34b4c:journal/runs-0.2.0-loopback.md`) 55,886-88,015.

@@ -73,7 +73,7 @@ The restarted standby had loaded none of the updated rows either, but they share
 - A cold node stands for election last, but that alone does little: with one of four nodes down, only
   the longest log can win. A cold winner therefore transfers to a warm standby. A node is cold only if
   its first pass has taken over a second, so a small working set causes no second change of primary.
-- That transfer first drained the sessions, which took 2.6 s [on a slow disk](runs-0.2.0-drills.md).
+- That transfer first drained the sessions, which took 2.6 s on a slow disk (`2f34b4c:journal/runs-0.2.0-drills.md`).
 
 ## Details of the implementation
 
