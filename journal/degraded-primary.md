@@ -63,25 +63,3 @@ seconds of such a loss, one needless transfer is possible.
 ## Not solved
 
 - A session inside a hung read cannot be interrupted, because the I/O thread uses its stack.
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-- A lossy link. Late acknowledgments look the same as CPU overload, and the links between standbys are
-  too idle to show that a successor's is better. TCP's retransmission counts, with probes between the
-  standbys, could tell them apart.
-=======
-
-## Details of the implementation
-
-| The primary transfers leadership when | To a standby that | Open transactions |
-|---|---|---|
-| A write or sync of the WAL has taken 4.8 s | Has synced more | Finish, as in a [switchover](../docs/gateway.md) |
-| Its syncs have been 100 ms behind the quorum for 4.8 s | Has synced within 100 ms meanwhile | Finish |
-| A read of the row store has taken 1.2 s | Has synced within 100 ms for 4.8 s | Fail |
-| Its replay has made no progress for 4.8 s | Has applied the most | Fail |
-| For 1.2 s, every commit has needed a link that loses 1% of its packets | Has lost none to the other standbys for 60 s | Finish |
-| It has won an election with [cold caches](../docs/replication.md#warm-standbys) | Is warm | Fail |
-
-All rules but the fourth skip a standby for 30 s after one of its reads has taken 0.6 s. The first two apply
-only if the standbys can elect without the primary's vote. The former primary follows its successor for 1.2 s
-before it syncs the new term, so it can answer its last commits and relay its sessions.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)

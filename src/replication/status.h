@@ -57,7 +57,7 @@ struct ArchiveReport {
 struct PeerStatus {
   NodeId id = kNoNode;
   bool is_reachable = false;
-  Incarnation incarnation = 0;  // Of the latest connection.
+  Incarnation incarnation = 0;  // 0 until the first contact.
   // The peer's latest report. Known only on the primary.
   Lsn flush_lsn = kInvalidLsn;
   NodeId upstream_id = kNoNode;
