@@ -7,6 +7,7 @@
 #include "common/core_count.h"
 #include "common/file.h"
 #include "common/log.h"
+#include "common/mutex.h"
 #include "gateway/gateway.h"
 #include "runtime/crash_report.h"
 #include "runtime/signals.h"
@@ -15,7 +16,6 @@
 namespace walshift::cli {
 namespace {
 
-<<<<<<< HEAD
 constexpr Duration kTlsReloadInterval = 250ms;
 
 // A TLS context that follows its files, because a restart would end the gateway's sessions.
@@ -32,7 +32,7 @@ class ReloadableTlsContext {
   }
 
   std::shared_ptr<const runtime::TlsContext> get_context() const {
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     return context_;
   }
 
@@ -48,7 +48,7 @@ class ReloadableTlsContext {
     if (contents != loaded_contents_) {
       auto context = std::make_shared<const runtime::TlsContext>(load_context_());
       loaded_contents_ = std::move(contents);
-      const std::lock_guard guard(mutex_);
+      const LockGuard guard(mutex_);
       context_.swap(context);
       log_info("loaded the certificates in \"{}\"", paths_.front());
     }
@@ -71,8 +71,8 @@ class ReloadableTlsContext {
   const std::vector<std::string> paths_;
   const std::function<runtime::TlsContext()> load_context_;
   std::optional<std::string> loaded_contents_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const runtime::TlsContext> context_;
+  mutable Mutex mutex_;
+  std::shared_ptr<const runtime::TlsContext> context_ GUARDED_BY(mutex_);
   runtime::EventLoop loop_{"tls"};  // Its own thread, so that a slow disk delays no session.
 };
 
@@ -85,64 +85,6 @@ gateway::GatewayOptions make_options(const GatewayArguments& arguments,
       .router = {[addresses = arguments.node_addresses] { return addresses; },
                  [&link_tls] { return link_tls.get_context(); }},
       .thread_count = get_core_count()};
-||||||| f3cb858 (Restore the tree of 0.2.0)
-gateway::GatewayOptions make_options(const GatewayArguments& arguments) {
-  gateway::GatewayOptions options{
-      .listen_address = runtime::parse_address(arguments.listen_address),
-      .router = {[addresses = arguments.node_addresses] { return addresses; }},
-      .thread_count = get_core_count()};
-  if (!arguments.certificate_path.empty()) {
-    options.tls =
-        std::make_shared<runtime::TlsContext>(arguments.certificate_path, arguments.key_path);
-  }
-  if (!arguments.authority_path.empty()) {
-    auto tls = std::make_shared<runtime::TlsContext>();
-    tls->load_authorities(arguments.authority_path);
-    options.router.tls = std::move(tls);
-  }
-=======
-// Each is null unless the arguments name its files.
-struct TlsContexts {
-  std::shared_ptr<runtime::TlsContext> for_clients;
-  std::shared_ptr<runtime::TlsContext> for_nodes;
-};
-
-TlsContexts load_tls_contexts(const GatewayArguments& arguments) {
-  TlsContexts contexts;
-  if (!arguments.certificate_path.empty()) {
-    contexts.for_clients =
-        std::make_shared<runtime::TlsContext>(arguments.certificate_path, arguments.key_path);
-  }
-  if (!arguments.authority_path.empty()) {
-    contexts.for_nodes = std::make_shared<runtime::TlsContext>();
-    contexts.for_nodes->load_authorities(arguments.authority_path);
-  }
-  return contexts;
-}
-
-void reload_tls_contexts(const GatewayArguments& arguments, const TlsContexts& contexts) {
-  try {
-    const TlsContexts next = load_tls_contexts(arguments);
-    if (contexts.for_clients) {
-      *contexts.for_clients = *next.for_clients;
-    }
-    if (contexts.for_nodes) {
-      *contexts.for_nodes = *next.for_nodes;
-    }
-    log_info("reloaded the certificates");
-  } catch (const Error& error) {
-    log_warning("the certificates were not reloaded: {}", error.what());
-  }
-}
-
-gateway::GatewayOptions make_options(const GatewayArguments& arguments,
-                                     const TlsContexts& contexts) {
-  gateway::GatewayOptions options{
-      .listen_address = runtime::parse_address(arguments.listen_address),
-      .router = {[addresses = arguments.node_addresses] { return addresses; }, contexts.for_nodes},
-      .thread_count = get_core_count()};
-  options.tls = contexts.for_clients;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const std::string& address : arguments.node_addresses) {
     if (!runtime::is_loopback_host(runtime::parse_address(address).host) &&
         !link_tls.get_context()) {
@@ -192,7 +134,6 @@ server::HttpResponse answer_request(const gateway::RelayContext& context,
 void run_gateway(const GatewayArguments& arguments) {
   const runtime::SignalSet signals({SIGTERM, SIGINT, SIGHUP});
   runtime::install_crash_handler();
-<<<<<<< HEAD
   ReloadableTlsContext client_tls({arguments.certificate_path, arguments.key_path}, [&] {
     return runtime::TlsContext(arguments.certificate_path, arguments.key_path);
   });
@@ -202,12 +143,6 @@ void run_gateway(const GatewayArguments& arguments) {
     return context;
   });
   const gateway::Gateway gateway(make_options(arguments, client_tls, link_tls));
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const gateway::Gateway gateway(make_options(arguments));
-=======
-  const TlsContexts tls_contexts = load_tls_contexts(arguments);
-  const gateway::Gateway gateway(make_options(arguments, tls_contexts));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   runtime::EventLoop http_loop("http");
   if (!arguments.http_address.empty()) {
     http_loop.spawn([&, listener = std::make_shared<runtime::Listener>(
@@ -220,7 +155,7 @@ void run_gateway(const GatewayArguments& arguments) {
   log_info("the gateway listens on {}", arguments.listen_address);
   int signal_number = 0;
   while ((signal_number = signals.wait_for_signal()) == SIGHUP) {
-    reload_tls_contexts(arguments, tls_contexts);
+    log_info("ignored SIGHUP: the certificates are reloaded whenever their files change");
   }
   log_info("received signal {}; shutting down", signal_number);
 }

@@ -97,35 +97,27 @@ void Link::handle_frame(const protocol::Message& frame, const Callbacks& callbac
     streams_[stream_id] = stream.get();
     guard.unlock();
     callbacks.accept_stream(std::move(stream));
-<<<<<<< HEAD
-  } else if (const auto entry = streams_.find(stream_id); entry == streams_.end()) {
-    return;
-  } else if (type != FrameType::kProbe) {
-    entry->second->handle_frame_unlocked(type, reader, wakeups);
-  } else if (const LinkStream::ProbeHandler handle_probe = entry->second->probe_handler_) {
-    guard.unlock();
-    const std::string reply = handle_probe();
-    guard.lock();
-    add_frame_unlocked(FrameType::kProbeReply, stream_id, reply, wakeups);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  } else if (const auto entry = streams_.find(stream_id); entry != streams_.end()) {
-    entry->second->handle_frame_unlocked(type, reader, wakeups);
-=======
   } else if (const auto entry = streams_.find(stream_id); entry != streams_.end()) {
     LinkStream& stream = *entry->second;
     assume_held(stream.link_->mutex_);  // It is mutex_.
-    stream.handle_frame_unlocked(type, reader, wakeups);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+    if (type != FrameType::kProbe) {
+      stream.handle_frame_unlocked(type, reader, wakeups);
+    } else if (const LinkStream::ProbeHandler handle_probe = stream.probe_handler_) {
+      guard.unlock();
+      const std::string reply = handle_probe();
+      guard.lock();
+      add_frame_unlocked(FrameType::kProbeReply, stream_id, reply, wakeups);
+    }
   }
 }
 
 bool Link::has_unsent_output() const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return !output_.empty() || is_sending_;
 }
 
 bool Link::has_streams() const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return !streams_.empty();
 }
 

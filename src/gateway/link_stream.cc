@@ -96,12 +96,12 @@ LinkStream::Events LinkStream::take_input(std::string& input) {
 void LinkStream::confirm_delivery() { send_frame(Link::FrameType::kDelivery, {}); }
 
 bool LinkStream::is_writable() const {
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   return credit_size_ > 0 && is_open_unlocked();
 }
 
 void LinkStream::set_probe_handler(ProbeHandler handler) {
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   probe_handler_ = std::move(handler);
 }
 
@@ -111,7 +111,7 @@ void LinkStream::send_probe() {
 }
 
 std::string LinkStream::take_probe_reply() {
-  const std::lock_guard guard(link_->mutex_);
+  const LockGuard guard(link_->mutex_);
   return std::exchange(probe_reply_, {});
 }
 

@@ -53,7 +53,7 @@ std::string read_error_cause(std::string_view input) {
 void RelayContext::cancel_request(const protocol::CancelRequest& request) {
   {
     runtime::WakeupList wakeups;
-    const std::lock_guard guard(mutex);
+    const LockGuard guard(mutex);
     for (auto [entry, end] = relays.equal_range(request.process_id); entry != end; ++entry) {
       if (Relay& relay = *entry->second;
           are_secrets_equal(relay.cancel_request_.cancel_key, request.cancel_key)) {
@@ -98,12 +98,12 @@ Relay::~Relay() {
 void Relay::register_cancel_request(protocol::CancelRequest request) {
   unregister_cancel_request();
   cancel_request_ = std::move(request);
-  const std::lock_guard guard(context_.mutex);
+  const LockGuard guard(context_.mutex);
   context_.relays.emplace(cancel_request_.process_id, this);
 }
 
 void Relay::unregister_cancel_request() {
-  const std::lock_guard guard(context_.mutex);
+  const LockGuard guard(context_.mutex);
   for (auto [entry, end] = context_.relays.equal_range(cancel_request_.process_id); entry != end;
        ++entry) {
     if (entry->second == this) {
@@ -177,7 +177,6 @@ bool Relay::receive_output() {
     record_output();
     return true;
   }
-<<<<<<< HEAD
   const bool was_resuming = is_resuming_;
   std::string& input = filter_.get_input();
   const size_t old_size = input.size();
@@ -194,27 +193,6 @@ bool Relay::receive_output() {
         [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
   } else if (state == LinkStream::State::kClosed) {
     end_session(Error(sql_state::kConnectionFailure, "{}", read_error_cause(input)));
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const auto [state, delivery_request] = stream_->take_input(filter_.get_input());
-  filter_.filter_input(
-      client_.get_output(),
-      [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
-=======
-  const auto [state, delivery_request] = stream_->take_input(filter_.get_input());
-  // The client would take a refused resumption for the failure of a request that may have
-  // committed.
-  const bool hides_error =
-      is_resuming_ && point_.lsn != kInvalidLsn &&
-      filter_.get_input().starts_with(static_cast<char>(protocol::BackendType::kErrorResponse));
-  if (!hides_error) {
-    filter_.filter_input(
-        client_.get_output(),
-        [this](protocol::BackendType type, std::string_view body) { handle_message(type, body); });
-  } else if (state == LinkStream::State::kClosed) {
-    end_session(Error(sql_state::kTransactionResolutionUnknown,
-                      "the session cannot resume, and the outcome of its last request is unknown")
-                    .with_detail(read_error_cause(filter_.get_input())));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   if (!stream_) {
     return true;

@@ -36,8 +36,9 @@ struct RelayContext {
   // Passes `request` to the nodes, and to its session's relay for a later resumption.
   void cancel_request(const protocol::CancelRequest& request);
 
-  std::mutex mutex;
-  std::multimap<int32_t, Relay*> relays;  // By the process ID of their cancel requests.
+  Mutex mutex;
+  // By the process ID of their cancel requests.
+  std::multimap<int32_t, Relay*> relays GUARDED_BY(mutex);
 
   std::atomic<uint64_t> move_count = 0;
   std::atomic<uint64_t> failed_move_count = 0;

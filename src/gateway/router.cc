@@ -42,7 +42,7 @@ void Router::maintain_links() {
       }
     }
     if (!change_count_.wait_for(change_count + 1, make_deadline(kDiscoveryInterval))) {
-      const std::lock_guard guard(mutex_);
+      const LockGuard guard(mutex_);
       if (!primary_) {
         select_primary_unlocked();  // The result of find_login_route depends on the time.
       }
@@ -101,14 +101,8 @@ void Router::run_link(const std::string& address) {
 void Router::handle_status(const std::string& address, const std::shared_ptr<Route>& route,
                            const NodeStatus& status) {
   route->applied_lsn = status.applied_lsn;
-<<<<<<< HEAD
   route->is_memory_exhausted = status.is_memory_exhausted;
-  const std::lock_guard guard(mutex_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard guard(mutex_);
-=======
   const LockGuard guard(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (status.system_identifier != system_identifier_) {
     if (system_identifier_ != 0) {
       throw Error(sql_state::kInvalidAuthorizationSpecification,
@@ -176,8 +170,7 @@ std::shared_ptr<Route> Router::find_primary() const {
 }
 
 std::shared_ptr<Route> Router::find_login_route() const {
-<<<<<<< HEAD
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   if (primary_ || routes_.empty()) {
     return primary_;
   }
@@ -192,15 +185,6 @@ std::shared_ptr<Route> Router::find_login_route() const {
     }
   }
   return nullptr;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard guard(mutex_);
-  return primary_ || routes_.empty() || !learned_addresses_.empty() ? primary_
-                                                                    : routes_.begin()->second;
-=======
-  const LockGuard guard(mutex_);
-  return primary_ || routes_.empty() || !learned_addresses_.empty() ? primary_
-                                                                    : routes_.begin()->second;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 size_t Router::get_link_count() const {
@@ -211,10 +195,9 @@ size_t Router::get_link_count() const {
 void Router::send_cancel_request(const protocol::CancelRequest& request) const {
   std::string packet;
   write_request(packet, request);
-<<<<<<< HEAD
   std::vector<std::shared_ptr<LinkStream>> streams;
   {
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     for (const auto& [address, route] : routes_) {
       const bool has_sessions = route->link->has_streams();
       std::shared_ptr<LinkStream> stream = route->link->open_stream();
@@ -237,12 +220,7 @@ void Router::add_session() {
 }
 
 void Router::request_statuses() const {
-  const std::lock_guard guard(mutex_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard guard(mutex_);
-=======
   const LockGuard guard(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const auto& [address, route] : routes_) {
     route->link->request_status();
   }

@@ -184,8 +184,9 @@ FirstRequest read_first_request(Connection& connection, const runtime::TlsContex
   }
 }
 
-bool authenticate_client(Connection& connection, const ScramVerifier& verifier, bool is_known_user,
-                         TimePoint deadline, std::span<const ScramVerifier> other_verifiers) {
+const ScramVerifier* authenticate_client(Connection& connection, const ScramVerifier& verifier,
+                                         bool is_known_user, TimePoint deadline,
+                                         std::span<const ScramVerifier> other_verifiers) {
   ChannelBinding binding{connection.compute_certificate_hash()};
   // A list of strings that ends with an empty one.
   std::string mechanisms;
@@ -210,12 +211,12 @@ bool authenticate_client(Connection& connection, const ScramVerifier& verifier, 
   const std::optional<std::string> signature =
       exchange.answer_final_message(read_sasl_response(connection, deadline), other_verifiers);
   if (!signature || !is_known_user) {
-    return false;
+    return nullptr;
   }
   write_authentication(connection, AuthenticationCode::kSaslFinal, *signature);
   write_authentication(connection, AuthenticationCode::kOk, {});
   connection.set_max_message_size(kMaxMessageSize);
-  return true;
+  return exchange.get_matched_verifier();
 }
 
 }  // namespace walshift::protocol

@@ -61,10 +61,11 @@ FormatVersion request_link(Connection& connection, LinkSecurity security,
 void accept_link(Connection& connection, const LinkRequest& request, const runtime::TlsContext* tls,
                  TimePoint deadline);
 
-// Returns whether the client knows the password. On success, AuthenticationOk is in the output
-// buffer. If `is_known_user` is false, the exchange looks the same as for a wrong password.
-// `other_verifiers` is as for ScramExchange::answer_final_message.
-bool authenticate_client(Connection& connection, const ScramVerifier& verifier, bool is_known_user,
-                         TimePoint deadline, std::span<const ScramVerifier> other_verifiers = {});
+// Returns the verifier whose password the client knows, or null. On success, AuthenticationOk is in
+// the output buffer. If `is_known_user` is false, the exchange looks the same as for a wrong
+// password. `other_verifiers` is as for ScramExchange::answer_final_message.
+const ScramVerifier* authenticate_client(Connection& connection, const ScramVerifier& verifier,
+                                         bool is_known_user, TimePoint deadline,
+                                         std::span<const ScramVerifier> other_verifiers = {});
 
 }  // namespace walshift::protocol

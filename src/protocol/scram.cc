@@ -79,6 +79,7 @@ std::optional<std::string> ScramExchange::answer_final_message(
   if (!matches_proof(verifier)) {
     return std::nullopt;
   }
+  matched_verifier_ = &verifier;
   return "v=" + absl::Base64Escape(compute_hmac_sha256(verifier.server_key, transcript_));
 }
 

@@ -35,8 +35,12 @@ class ScramExchange {
   std::optional<std::string> answer_final_message(
       std::string_view message, std::span<const ScramVerifier> other_verifiers = {});
 
+  // Null until answer_final_message has accepted a proof.
+  const ScramVerifier* get_matched_verifier() const { return matched_verifier_; }
+
  private:
   const ScramVerifier& verifier_;
+  const ScramVerifier* matched_verifier_ = nullptr;
   std::string nonce_;
   ChannelBinding binding_;
   std::string binding_input_;  // cbind-input in the RFC.

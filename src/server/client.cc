@@ -116,30 +116,16 @@ SessionOptions parse_session_options(const protocol::StartupRequest& request, Se
   return options;
 }
 
-<<<<<<< HEAD
-std::optional<ScramVerifier> find_verifier(const SettingSnapshot& settings,
-                                           const catalog::Role* role) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-std::optional<ScramVerifier> find_verifier(const ServerContext& server, const catalog::Role* role) {
-=======
-std::vector<ScramVerifier> list_verifiers(const ServerContext& server, const catalog::Role* role) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+std::vector<ScramVerifier> list_verifiers(const SettingSnapshot& settings,
+                                          const catalog::Role* role) {
   if (role == nullptr) {
     return {};
   }
-<<<<<<< HEAD
-  return role->oid == sql::kInitialRoleOid ? settings.superuser_verifier
-                                           : parse_scram_verifier(role->password_verifier);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  return role->oid == sql::kInitialRoleOid ? server.settings.get_snapshot()->superuser_verifier
-                                           : parse_scram_verifier(role->password_verifier);
-=======
   if (role->oid == sql::kInitialRoleOid) {
-    return server.settings.get_snapshot()->superuser_verifiers;
+    return settings.superuser_verifiers;
   }
   const std::optional<ScramVerifier> verifier = parse_scram_verifier(role->password_verifier);
   return verifier ? std::vector{*verifier} : std::vector<ScramVerifier>();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 // A salt that is stable for each name hides whether the user exists.
@@ -161,30 +147,23 @@ std::pair<Oid, std::string> authenticate_user(const ServerContext& server,
   }
   const catalog::CatalogPtr catalog = server.node.get_database().wait_for_committed_catalog();
   const catalog::Role* role = sql::find_role(*catalog, user->second);
-<<<<<<< HEAD
   const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
-  const std::optional<ScramVerifier> verifier = find_verifier(*settings, role);
-  if (!authenticate_client(connection, verifier ? *verifier : make_mock_verifier(user->second),
-                           verifier.has_value(), deadline) ||
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::optional<ScramVerifier> verifier = find_verifier(server, role);
-  if (!authenticate_client(connection, verifier ? *verifier : make_mock_verifier(user->second),
-                           verifier.has_value(), deadline) ||
-=======
-  const std::vector<ScramVerifier> verifiers = list_verifiers(server, role);
+  std::vector<ScramVerifier> verifiers = list_verifiers(*settings, role);
   const bool has_password = !verifiers.empty();
-  if (!authenticate_client(
-          connection, has_password ? verifiers.front() : make_mock_verifier(user->second),
-          has_password, deadline, std::span(verifiers).subspan(has_password ? 1 : 0)) ||
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
-      role == nullptr) {
+  if (!has_password) {
+    verifiers.push_back(make_mock_verifier(user->second));
+  }
+  const ScramVerifier* verifier = authenticate_client(connection, verifiers.front(), has_password,
+                                                      deadline, std::span(verifiers).subspan(1));
+  if (verifier == nullptr || role == nullptr) {
     Error error(sql_state::kInvalidPassword, "password authentication failed for user \"{}\"",
                 user->second);
     log_warning("{}: {}", format_address(connection.get_transport().get_peer_address()),
                 error.what());
     throw error;
   }
-  return {role->oid, compute_password_digest(server, *settings, *role)};
+  return {role->oid,
+          compute_password_digest(server, *settings, *role, verifier - verifiers.data())};
 }
 
 // Returns whether this node has the session.
@@ -222,12 +201,6 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   if (const auto* request = std::get_if<protocol::LinkRequest>(&first_request); request && !link) {
     server.relay.serve_link(connection, *request, tls, deadline, handshake, accept_stream);
   }
-  if (!(link != nullptr ? link->is_encrypted : connection.is_encrypted()) &&
-      settings->values.get_number(Setting::kRequireSsl) != 0) {
-    throw Error(sql_state::kInvalidAuthorizationSpecification, "the server requires TLS")
-        .with_hint(link != nullptr ? "Start the gateway with --ca-file."
-                                   : "Connect with sslmode=verify-full.");
-  }
   if (const auto* request = std::get_if<protocol::ResumeRequest>(&first_request); request && link) {
     const SessionIdentity identity =
         server.relay.get_token_authority().verify_token(request->token);
@@ -240,35 +213,17 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
     throw Error(sql_state::kProtocolViolation, "expected a startup packet");
   }
 
-<<<<<<< HEAD
   check_encryption(server, link != nullptr ? link->is_encrypted : connection.is_encrypted(),
                    link != nullptr);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (!(link != nullptr ? link->is_encrypted : connection.is_encrypted()) &&
-      settings->values.get_number(Setting::kRequireSsl) != 0) {
-    throw Error(sql_state::kInvalidAuthorizationSpecification, "the server requires TLS")
-        .with_hint(link != nullptr ? "Start the gateway with --ca-file."
-                                   : "Connect with sslmode=verify-full.");
-  }
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (server.node.get_role() == node::Role::kRecovering) {
     throw Error(sql_state::kCannotConnectNow, "the database system is starting up")
         .with_detail("The node has not caught up with a primary yet.");
   }
-<<<<<<< HEAD
   auto [user_oid, password_digest] = authenticate_user(server, connection, *request, deadline);
   handshake.end_handshake();
-  SessionOptions options = parse_session_options(*request, settings->values);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const Oid user_oid = authenticate_user(server, connection, *request, deadline);
-  SessionOptions options = parse_session_options(*request, settings->values);
-=======
-  const Oid user_oid = authenticate_user(server, connection, *request, deadline);
   SessionOptions options = parse_session_options(
       *request,
       apply_role_settings(settings->values, *server.node.get_database().get_catalog(), user_oid));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   options.user_oid = user_oid;
   options.password_digest = std::move(password_digest);
   options.cancel_key = generate_random_bytes(request->cancel_key_size);

@@ -59,7 +59,6 @@ Target read_target(MessageReader& reader) {
   return target;
 }
 
-<<<<<<< HEAD
 struct ParseMessage {
   std::string_view name;
   std::string_view text;
@@ -114,8 +113,8 @@ std::optional<std::string_view> read_statement_types(MessageReader& output) {
     }
   }
   return types;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+}
+
 // Makes the position of `error` relative to a text that has `prefix` before the statement.
 Error shift_position(const Error& error, std::string_view prefix) {
   Error shifted(error.get_state(), "{}", error.get_message());
@@ -126,7 +125,6 @@ Error shift_position(const Error& error, std::string_view prefix) {
                    : value);
   }
   return error.is_fatal() ? Error(shifted).mark_fatal() : shifted;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 class QueryProcessor {
@@ -187,17 +185,7 @@ class QueryProcessor {
         continue;
       }
       if (std::exchange(is_paused_by_flush_, false)) {
-<<<<<<< HEAD
         clear_late_interrupts();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-        // The client may have been idle, and a late cancel request must not hit its next statement.
-        session_.get_status().task->clear_interrupts();
-        session_.end_statement();
-=======
-        // The client may have been idle, and a late cancel request must not hit its next statement.
-        task_.clear_interrupts();
-        session_.end_statement();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       }
       try {
         // What remains of an earlier COPY gets no response.
@@ -359,28 +347,14 @@ class QueryProcessor {
       }
       session_.release_request_memory();
     }
-<<<<<<< HEAD
     return check_idle_timeout(try_read_message(get_idle_deadline()));
   }
 
   TimePoint get_idle_deadline() const {
     if (!block_.is_explicit()) {
       return kNoDeadline;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    TimePoint deadline = kNoDeadline;
-    if (block_.is_explicit()) {
-      const Duration timeout =
-          session_.get_settings().get_duration(Setting::kIdleInTransactionSessionTimeout);
-      deadline = timeout > 0ms ? make_deadline(timeout) : kNoDeadline;
-=======
-    TimePoint deadline = kNoDeadline;
-    if (block_.is_explicit()) {
-      const Duration timeout = session_.get_statement_settings().idle_in_transaction_timeout;
-      deadline = timeout > 0ms ? make_deadline(timeout) : kNoDeadline;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
-    const Duration timeout =
-        session_.get_settings().get_duration(Setting::kIdleInTransactionSessionTimeout);
+    const Duration timeout = session_.get_statement_settings().idle_in_transaction_timeout;
     return timeout > 0ms ? make_deadline(timeout) : kNoDeadline;
   }
 
@@ -410,7 +384,7 @@ class QueryProcessor {
 
   // The client may have been idle, and a late cancel request must not hit its next statement.
   void clear_late_interrupts() {
-    session_.get_status().task->clear_interrupts();
+    task_.clear_interrupts();
     session_.end_statement();
   }
 
@@ -541,6 +515,7 @@ class QueryProcessor {
     }
     for (const std::string_view& part : parts) {
       session_.begin_statement();
+      runtime::yield_if_due();
       block_.mark_multiple_statements();
       try {
         execute_text(part, /*ends_query=*/&part == &parts.back());
@@ -552,8 +527,7 @@ class QueryProcessor {
   }
 
   void execute_text(std::string_view text, bool ends_query) {
-    std::optional<sql::ParameterizedPlan> prepared = prepare_row_template(text);
-    if (prepared || (prepared = prepare_template(text))) {
+    if (std::optional<sql::ParameterizedPlan> prepared = prepare_template(text)) {
       return execute_simple_statement(
           std::make_shared<PreparedStatement>(std::move(prepared->plan), text),
           std::move(prepared->parameters), ends_query);
@@ -575,45 +549,23 @@ class QueryProcessor {
     }
   }
 
-  // Avoids parsing and planning if `text` differs from an earlier query only in its literals.
-<<<<<<< HEAD
-  bool execute_from_template(std::string_view text) {
-    if (block_.get_state() == TransactionBlock::State::kFailed ||
-        message_offset_ < std::max(unrepeatable_end_offset_, canceled_end_offset_)) {
-      return false;
-    }
-    auto prepared = session_.get_engine().prepare_template(text, session_);
-    if (prepared) {
-      execute_simple_statement(std::make_shared<PreparedStatement>(std::move(prepared->plan), text),
-                               std::move(prepared->parameters), /*is_last=*/true);
-    }
-    return prepared.has_value();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  bool execute_from_template(std::string_view text) {
-    if (block_.get_state() == TransactionBlock::State::kFailed) {
-      return false;
-    }
-    auto prepared = session_.get_engine().prepare_template(text, session_);
-    if (prepared) {
-      execute_simple_statement(std::make_shared<PreparedStatement>(std::move(prepared->plan), text),
-                               std::move(prepared->parameters), /*is_last=*/true);
-    }
-    return prepared.has_value();
-=======
-  std::optional<sql::ParameterizedPlan> prepare_template(std::string_view text) {
-    return block_.get_state() == TransactionBlock::State::kFailed
-               ? std::nullopt
-               : session_.get_engine().prepare_template(text, session_);
+  // A template bypasses the checks of prepare_statement.
+  bool can_use_template() const {
+    return block_.get_state() != TransactionBlock::State::kFailed &&
+           message_offset_ >= std::max(unrepeatable_end_offset_, canceled_end_offset_);
   }
 
-  std::optional<sql::ParameterizedPlan> prepare_row_template(std::string_view text) {
+  // Avoids parsing and planning if `text` differs from an earlier query only in its literals.
+  std::optional<sql::ParameterizedPlan> prepare_template(std::string_view text) {
+    if (!can_use_template()) {
+      return std::nullopt;
+    }
     const auto reserve_memory = [this](size_t size) {
       session_.get_request_memory().reserve_for_parsing(size);
     };
-    return block_.get_state() == TransactionBlock::State::kFailed
-               ? std::nullopt
-               : session_.get_engine().prepare_row_template(text, reserve_memory, session_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+    sql::Engine& engine = session_.get_engine();
+    auto prepared = engine.prepare_row_template(text, reserve_memory, session_);
+    return prepared ? std::move(prepared) : engine.prepare_template(text, session_);
   }
 
   void execute_simple_statement(PreparedStatementPtr statement, types::Row parameters,
@@ -641,19 +593,13 @@ class QueryProcessor {
     }
     session_.release_request_memory();
     // A named statement is executed often, so it gets a plan of its own.
-    const bool can_use_template =
-        name.empty() && parameter_oids.empty() && text.find("$1") == std::string_view::npos;
-    auto prepared = can_use_template ? prepare_template(text) : std::nullopt;
-    // The registry cannot unload a template.
-    if (prepared && (prepared->plan->get_memory_size() <= kMaxUnchargedStatementSize ||
-                     prepared->plan->try_make_resident())) {
-      statements_.add_statement(
-          name, std::make_shared<PreparedStatement>(*std::move(prepared), text,
-                                                    session_.get_format_options().time_zone));
-    } else {
-      statements_.add_statement(name, prepare_text(text, parameter_oids));
-    }
-    write_empty_message(connection_.get_output(), BackendType::kParseComplete);
+    PreparedStatementPtr statement = name.empty() && parameter_oids.empty() &&
+                                             text.find("$1") == std::string_view::npos &&
+                                             can_use_template()
+                                         ? PreparedStatement::prepare_from_template(session_, text)
+                                         : nullptr;
+    statements_.add_statement(
+        name, statement ? std::move(statement) : prepare_text(text, parameter_oids));
   }
 
   PreparedStatementPtr prepare_text(std::string_view text, std::span<const Oid> parameter_oids) {
@@ -662,10 +608,8 @@ class QueryProcessor {
       throw Error(sql_state::kSyntaxError,
                   "cannot insert multiple commands into a prepared statement");
     }
-<<<<<<< HEAD
-    statements_.add_statement(
-        name, statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
-                                 : prepare_statement(std::move(statements[0]), parameter_oids));
+    return statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
+                              : prepare_statement(std::move(statements[0]), parameter_oids);
   }
 
   void handle_parse(const ParseMessage& message) {
@@ -674,15 +618,6 @@ class QueryProcessor {
       relay->write_statement_types(message.name);
     }
     write_empty_message(connection_.get_output(), BackendType::kParseComplete);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    statements_.add_statement(
-        name, statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
-                                 : prepare_statement(std::move(statements[0]), parameter_oids));
-    write_empty_message(connection_.get_output(), BackendType::kParseComplete);
-=======
-    return statements.empty() ? std::make_shared<PreparedStatement>(parameter_oids)
-                              : prepare_statement(std::move(statements[0]), parameter_oids);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   void handle_bind(MessageReader& reader) {

@@ -75,19 +75,8 @@ node::NodeOptions make_node_options(const SettingService& service) {
   options.directory = configuration.data_directory;
   options.replication.node_id = get_member(configuration, configuration.node_name).id;
   options.replication.system_identifier = configuration.system_identifier;
-<<<<<<< HEAD
-  options.replication.peer_secret = read_secret_file(configuration.peer_secret_file);
-  options.replication.alternate_peer_secret = read_alternate_secret(configuration);
-  options.replication.tls =
-      runtime::load_certificate_directory(configuration.certificate_directory);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  options.replication.peer_secret = read_secret_file(configuration.peer_secret_file);
-  options.replication.tls =
-      runtime::load_certificate_directory(configuration.certificate_directory);
-=======
   options.replication.peer_secret = service.get_peer_secret();
   options.replication.tls = service.get_member_tls();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   options.replication.client_address = get_client_address(configuration);
   options.replication.members = list_members(configuration);
   options.replication.on_removed = [] { kill(getpid(), SIGTERM); };

@@ -1,6 +1,5 @@
 #include "server/session_runner.h"
 
-#include "common/checksum.h"
 #include "common/crypto.h"
 #include "node/node.h"
 #include "server/query_processor.h"
@@ -14,19 +13,7 @@ namespace {
 
 using Attachment = TokenAuthority::Attachment;
 
-<<<<<<< HEAD
 Attachment attach_new_session(Session& session, bool is_direct) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-Attachment attach_new_session(Session& session) {
-=======
-uint64_t compute_verifier_checksum(const ServerContext& server, Oid user_oid) {
-  const catalog::CatalogPtr catalog = server.node.get_database().get_catalog();
-  const catalog::Role* role = sql::find_role(*catalog, user_oid);
-  return role != nullptr ? compute_checksum(role->password_verifier) : 0;
-}
-
-Attachment attach_new_session(Session& session) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   const SessionStatus& status = session.get_status();
   return {session.get_server().relay.get_token_authority(),
           {.session_id = generate_random_number(),
@@ -35,24 +22,20 @@ Attachment attach_new_session(Session& session) {
            .client_address = status.client_address,
            .cancel_process_id = status.cancel_process_id,
            .cancel_key = status.cancel_key,
-<<<<<<< HEAD
            .password_digest = session.get_password_digest(),
            .is_direct = is_direct,
            .is_direct_encrypted = is_direct && session.get_connection().is_encrypted(),
            .has_gateway = !is_direct},
-||||||| f3cb858 (Restore the tree of 0.2.0)
-           .cancel_key = status.cancel_key},
-=======
-           .verifier_checksum = compute_verifier_checksum(session.get_server(), status.user_oid)},
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
           *status.transport};
 }
 
 constexpr std::string_view kPasswordPurpose = "password";
 
-std::string get_password_verifier(const SettingSnapshot& settings, const catalog::Role& role) {
-  return role.oid == sql::kInitialRoleOid ? settings.superuser_password_hash
-                                          : role.password_verifier;
+// The initial role has several passwords during a rotation.
+std::vector<std::string> list_password_hashes(const SettingSnapshot& settings,
+                                              const catalog::Role& role) {
+  return role.oid == sql::kInitialRoleOid ? settings.superuser_password_hashes
+                                          : std::vector{role.password_verifier};
 }
 
 SessionOptions make_resumed_options(const ServerContext& server, const SessionIdentity& identity) {
@@ -69,22 +52,15 @@ SessionOptions make_resumed_options(const ServerContext& server, const SessionId
       .client_address = identity.client_address};
   options.database_name = options.settings.get_text(Setting::kDatabaseName);
   authorize_connection(*catalog, options);
-<<<<<<< HEAD
   // The node of the login can have been a lagging standby or a deposed primary.
   if (!identity.password_digest.empty() &&
-      !server.relay.get_token_authority().is_signature_valid(
-          identity.password_digest, kPasswordPurpose,
-          get_password_verifier(*server.settings.get_snapshot(), *role))) {
+      std::ranges::none_of(list_password_hashes(*server.settings.get_snapshot(), *role),
+                           [&](const std::string& hash) {
+                             return server.relay.get_token_authority().is_signature_valid(
+                                 identity.password_digest, kPasswordPurpose, hash);
+                           })) {
     throw Error(sql_state::kInvalidPassword,
                 "cannot resume the session: the password of role \"{}\" has changed", role->name);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  // The standby that accepted the login may not have replayed a change of the password.
-  if (identity.term == 0 &&
-      identity.verifier_checksum != compute_verifier_checksum(server, identity.user_oid)) {
-    throw Error(sql_state::kInvalidPassword, "the password of role \"{}\" has changed",
-                options.user_name);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   return options;
 }
@@ -108,17 +84,6 @@ std::unique_ptr<Session> restore_session(const ServerContext& server,
   } catch (const Error& error) {
     // The client would take `error` as the failure of its committed request.
     if (resumed.commit) {
-      throw make_unknown_outcome_error(error.get_message());
-    }
-    throw;
-  }
-}
-
-SessionIdentity verify_local_token(const TokenAuthority& authority, const gateway::Relay& relay) {
-  try {
-    return authority.verify_token(relay.get_token());
-  } catch (const Error& error) {
-    if (relay.make_resumption().point.lsn != kInvalidLsn) {
       throw make_unknown_outcome_error(error.get_message());
     }
     throw;
@@ -206,9 +171,9 @@ void check_encryption(const ServerContext& server, bool is_encrypted, bool is_ga
 }
 
 std::string compute_password_digest(const ServerContext& server, const SettingSnapshot& settings,
-                                    const catalog::Role& role) {
+                                    const catalog::Role& role, size_t password_index) {
   return server.relay.get_token_authority().compute_signature(
-      kPasswordPurpose, get_password_verifier(settings, role));
+      kPasswordPurpose, list_password_hashes(settings, role).at(password_index));
 }
 
 void run_direct_session(const ServerContext& server, protocol::Connection& connection,
@@ -221,7 +186,6 @@ void run_direct_session(const ServerContext& server, protocol::Connection& conne
   }
   TokenAuthority& authority = server.relay.get_token_authority();
   while (relay && relay->run()) {
-<<<<<<< HEAD
     SessionIdentity identity;
     runtime::MemoryPool::GrantPtr state_memory;
     std::optional<ResumedSession> resumed;
@@ -236,17 +200,6 @@ void run_direct_session(const ServerContext& server, protocol::Connection& conne
     }
     if (resumed) {
       authority.revoke_earlier_tokens(resumed->attachment->get_identity());
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    const SessionIdentity identity = authority.verify_token(relay->get_token());
-    if (auto resumed = prepare_resumption(server.node, authority, identity,
-                                          relay->make_resumption(), connection.get_transport())) {
-      resumed->attachment->revoke_tokens();
-=======
-    const SessionIdentity identity = verify_local_token(authority, *relay);
-    if (auto resumed = prepare_resumption(server.node, authority, identity,
-                                          relay->make_resumption(), connection.get_transport())) {
-      resumed->attachment->revoke_tokens();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       resumed->attachment = nullptr;
       std::exchange(relay, nullptr)->return_input();
       const auto session =

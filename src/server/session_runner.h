@@ -12,8 +12,9 @@ void authorize_connection(const catalog::Catalog& catalog, const SessionOptions&
 void check_encryption(const ServerContext& server, bool is_encrypted, bool is_gateway);
 
 // Returns a value that changes with the password of `role`, and that a relay may see.
+// `password_index` is that of the login's verifier in `settings`, or 0 for any other role.
 std::string compute_password_digest(const ServerContext& server, const SettingSnapshot& settings,
-                                    const catalog::Role& role);
+                                    const catalog::Role& role, size_t password_index);
 
 // Runs the session of a client that is connected to this node. While another node is the primary
 // instead of this one, it relays the session there.

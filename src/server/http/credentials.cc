@@ -32,11 +32,6 @@ std::string read_monitoring_token(const Configuration& configuration) {
 
 }  // namespace
 
-std::string read_alternate_secret(const Configuration& configuration) {
-  const Path path = configuration.peer_secret_file.native() + ".alternate";
-  return exists(path) ? read_secret_file(path) : "";
-}
-
 std::string make_monitoring_authorization(const Configuration& configuration) {
   return "Bearer " + read_monitoring_token(configuration);
 }
@@ -57,11 +52,10 @@ std::string sign_request(const Configuration& configuration, std::string_view ta
 
 bool is_request_signed(const Configuration& configuration, std::string_view target, Term term,
                        std::string_view authorization) {
-  return std::ranges::any_of(
-      read_secret_values(configuration.peer_secret_file), [&](const std::string& secret) {
-        return are_secrets_equal(authorization,
-                                 make_signature(secret, configuration.node_name, target, term));
-      });
+  return std::ranges::any_of(read_peer_secrets(configuration), [&](const std::string& secret) {
+    return are_secrets_equal(authorization,
+                             make_signature(secret, configuration.node_name, target, term));
+  });
 }
 
 }  // namespace walshift::server

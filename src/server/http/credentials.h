@@ -9,10 +9,6 @@ namespace walshift::server {
 // In the directory of peer_secret_file.
 inline constexpr std::string_view kMonitoringTokenFileName = "monitoring_token";
 
-// Returns the secret that the node accepts beside the peer secret during its replacement, or an
-// empty string. Its file is peer_secret_file with the suffix ".alternate".
-std::string read_alternate_secret(const Configuration& configuration);
-
 // For GET /status and /metrics. Without a token file, the token is a one-way function of the peer
 // secret, and so equal on all members.
 std::string make_monitoring_authorization(const Configuration& configuration);

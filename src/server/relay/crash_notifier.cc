@@ -79,21 +79,29 @@ std::string CrashNotifier::make_notice_prefix(Term term) const {
 }
 
 void CrashNotifier::prepare_notice(Term term, const std::vector<std::string>& peer_addresses) {
+  // A rotation of the peer secret changes the prefix too.
+  const std::pair source(make_notice_prefix(term), peer_addresses);
+  if (std::exchange(prepared_source_, source) == source) {
+    return;
+  }
   std::string packet;
   std::vector<sockaddr_storage> endpoints;
   if (term != 0) {
-    write_request(packet, protocol::CrashNotice{make_notice_prefix(term) +
-                                                std::string(sizeof(uint64_t), '\0')});
+    write_request(packet,
+                  protocol::CrashNotice{source.first + std::string(sizeof(uint64_t), '\0')});
     runtime::run_blocking([&] { endpoints = resolve_addresses(peer_addresses); });
   }
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   packet_.swap(packet);
   peer_endpoints_.swap(endpoints);
 }
 
 void CrashNotifier::handle_crash() {
-  const std::unique_lock guard = try_lock_after_crash(mutex_);
-  if (!guard || packet_.empty()) {
+  if (!try_lock_after_crash(mutex_)) {
+    return;
+  }
+  const UniqueLock guard(mutex_, std::adopt_lock);
+  if (packet_.empty()) {
     return;
   }
   const SessionStatus* status = sessions_.find_crashed_session();
@@ -113,7 +121,7 @@ void CrashNotifier::receive_notice(std::string_view body) {
   }
   const auto session_id =
       protocol::MessageReader(body.substr(prefix.size())).read_fixed<uint64_t>();
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   if (term > crashed_term_) {
     crashed_term_ = term;
     crashed_session_id_ = session_id;
@@ -121,7 +129,7 @@ void CrashNotifier::receive_notice(std::string_view body) {
 }
 
 CrashNotifier::Blame CrashNotifier::get_blame(const SessionIdentity& identity) const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   if (crashed_term_ == 0 || crashed_term_ != identity.term) {
     return Blame::kNone;
   }

@@ -25,6 +25,7 @@ class CrashNotifier final : public runtime::CrashObserver {
   ~CrashNotifier() override;
 
   // Does in advance what a signal handler cannot. `term` is 0 unless the node is the primary.
+  // Only one task may call it.
   void prepare_notice(Term term, const std::vector<std::string>& peer_addresses);
   void handle_crash() override;
 
@@ -39,12 +40,13 @@ class CrashNotifier final : public runtime::CrashObserver {
 
   const TokenAuthority& authority_;
   const SessionRegistry& sessions_;
+  std::pair<std::string, std::vector<std::string>> prepared_source_;  // The prefix and the peers.
 
-  mutable std::mutex mutex_;
-  std::string packet_;  // Ends with the space for a session's ID.
-  std::vector<sockaddr_storage> peer_endpoints_;
-  Term crashed_term_ = 0;
-  uint64_t crashed_session_id_ = 0;  // 0 if it is unknown.
+  mutable Mutex mutex_;
+  std::string packet_ GUARDED_BY(mutex_);  // Ends with the space for a session's ID.
+  std::vector<sockaddr_storage> peer_endpoints_ GUARDED_BY(mutex_);
+  Term crashed_term_ GUARDED_BY(mutex_) = 0;
+  uint64_t crashed_session_id_ GUARDED_BY(mutex_) = 0;  // 0 if it is unknown.
 };
 
 }  // namespace walshift::server

@@ -5,14 +5,7 @@
 #include "common/memory_budget.h"
 #include "common/resident_memory.h"
 #include "node/node.h"
-<<<<<<< HEAD
-#include "runtime/certificate.h"
-#include "server/http/credentials.h"
 #include "server/session/session.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include "runtime/certificate.h"
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::server {
 namespace {
@@ -67,23 +60,12 @@ RelayService::RelayService(const SettingService& settings, node::Node& node,
                            const SessionRegistry& sessions, runtime::EventLoop& loop)
     : client_address_(get_client_address(settings.get_configuration())),
       node_(node),
-<<<<<<< HEAD
       sessions_(sessions),
-      member_tls_(runtime::load_certificate_directory(configuration.certificate_directory)),
-      token_authority_(read_secret_file(configuration.peer_secret_file),
-                       configuration.system_identifier,
-                       {[this] { return node_.get_wal().get_cluster_version(); },
-                        [this] { start_relaying().router.request_statuses(); }},
-                       read_alternate_secret(configuration)),
-      crash_notifier_(token_authority_, sessions),
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      member_tls_(runtime::load_certificate_directory(configuration.certificate_directory)),
-      token_authority_(read_secret_file(configuration.peer_secret_file),
-                       configuration.system_identifier),
-=======
       member_tls_(settings.get_member_tls()),
-      token_authority_(settings.get_peer_secret(), settings.get_configuration().system_identifier),
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+      token_authority_(settings.get_peer_secret(), settings.get_configuration().system_identifier,
+                       {[this] { return node_.get_wal().get_cluster_version(); },
+                        [this] { start_relaying().router.request_statuses(); }}),
+      crash_notifier_(token_authority_, sessions),
       demotion_policy_(node, sessions, loop),
       router_(loop, {[this] { return list_member_addresses(); }, [this] { return member_tls_; },
                      protocol::LinkSecurity::kMemberCertificate,
@@ -97,7 +79,7 @@ RelayService::RelayService(const SettingService& settings, node::Node& node,
                          throw make_foreign_slot_error();
                        }
                      }},
-      revocation_file_(configuration.data_directory, token_authority_, loop) {
+      revocation_file_(settings.get_configuration().data_directory, token_authority_, loop) {
   loop.spawn([this] { maintain_crash_notice(); });
   loop.spawn([this] { monitor_memory(); });
 }
@@ -118,7 +100,7 @@ void RelayService::monitor_memory() {
         is_primary &&
         read_anonymous_memory_size() > std::min(expected_size + kMarginSize, machine_size / 5 * 4);
     if (is_memory_exhausted_.exchange(is_exhausted) != is_exhausted) {
-      const std::lock_guard guard(mutex_);
+      const LockGuard guard(mutex_);
       std::ranges::for_each(links_, &gateway::Link::request_status);
     }
     term_change_count_.wait_for(change_count + 1,
@@ -144,16 +126,13 @@ gateway::StoredBytes RelayService::store_bytes(std::string_view bytes) {
 }
 
 void RelayService::maintain_crash_notice() {
-  std::pair<Term, std::vector<std::string>> prepared;
   for (uint64_t change_count = 0;;) {
     term_change_count_.wait_for(change_count + 1,
                                 change_count == 0 ? kNoDeadline : make_deadline(kAddressInterval));
     change_count = term_change_count_.get_lsn();
-    std::pair current(node_.get_writable_term(), list_member_addresses());
-    std::erase(current.second, client_address_);
-    if (std::exchange(prepared, current) != current) {
-      crash_notifier_.prepare_notice(current.first, current.second);
-    }
+    std::vector<std::string> addresses = list_member_addresses();
+    std::erase(addresses, client_address_);
+    crash_notifier_.prepare_notice(node_.get_writable_term(), addresses);
   }
 }
 
@@ -164,14 +143,8 @@ bool RelayService::prepare_switchover() {
 
 void RelayService::handle_writable_term_change() {
   demotion_policy_.handle_writable_term_change();
-<<<<<<< HEAD
-  const std::lock_guard guard(mutex_);
-  term_change_count_.advance_to(term_change_count_.get_lsn() + 1);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard guard(mutex_);
-=======
   const LockGuard guard(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  term_change_count_.advance_to(term_change_count_.get_lsn() + 1);
   std::ranges::for_each(links_, &gateway::Link::request_status);
 }
 
@@ -279,7 +252,7 @@ void RelayService::end_replication_streams() {
   const TimePoint deadline = make_deadline(kStreamEndTimeout);
   while (!tasks.empty() && get_monotonic_time() < deadline) {
     runtime::sleep_for(1ms);
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     if (std::ranges::all_of(tasks, [](const auto& task) { return task.expired(); }) &&
         std::ranges::none_of(links_, &gateway::Link::has_unsent_output)) {
       return;
@@ -288,20 +261,12 @@ void RelayService::end_replication_streams() {
 }
 
 void RelayService::close_links() {
-<<<<<<< HEAD
   end_replication_streams();
   {
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     std::ranges::for_each(links_, &gateway::Link::close);
   }
   revocation_file_.wait_until_saved();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard guard(mutex_);
-  std::ranges::for_each(links_, &gateway::Link::close);
-=======
-  const LockGuard guard(mutex_);
-  std::ranges::for_each(links_, &gateway::Link::close);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace walshift::server

@@ -58,7 +58,7 @@ void RevocationFile::maintain_file() {
 }
 
 void RevocationFile::wait_until_saved() {
-  std::unique_lock guard(mutex_);
+  UniqueLock guard(mutex_);
   const uint64_t request_count = request_count_.get_lsn() + 1;
   request_count_.advance_to(request_count);
   guard.unlock();

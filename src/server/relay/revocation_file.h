@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/file.h"
+#include "common/mutex.h"
 #include "runtime/event_loop.h"
 #include "runtime/wait.h"
 #include "server/relay/token_authority.h"
@@ -25,7 +26,7 @@ class RevocationFile {
   const Path path_;
   TokenAuthority& authority_;
   uint64_t saved_position_ = 0;  // For export_revocations. Only maintain_file's task uses it.
-  std::mutex mutex_;             // Serializes the increments of request_count_.
+  Mutex mutex_;                  // Serializes the increments of request_count_.
   runtime::Watermark request_count_;
   runtime::Watermark completed_request_count_;
 };

@@ -30,25 +30,31 @@ std::string sign_contents(std::string_view key, std::string_view purpose,
 
 }  // namespace
 
-<<<<<<< HEAD
-TokenAuthority::TokenAuthority(std::string_view peer_secret, uint64_t system_identifier,
-                               Callbacks callbacks, std::string_view alternate_secret)
-    : callbacks_(std::move(callbacks)) {
-  const std::string label = fmt::format("resumption {}", system_identifier);
-  keys_.push_back(compute_hmac_sha256(peer_secret, label));
-  if (!alternate_secret.empty()) {
-    keys_.push_back(compute_hmac_sha256(alternate_secret, label));
-  }
+TokenAuthority::TokenAuthority(RotatingSecret peer_secret, uint64_t system_identifier,
+                               Callbacks callbacks)
+    : peer_secret_(std::move(peer_secret)),
+      key_label_(fmt::format("resumption {}", system_identifier)),
+      callbacks_(std::move(callbacks)) {}
+
+std::string TokenAuthority::derive_signing_key() const {
+  return compute_hmac_sha256(peer_secret_.list_values().front(), key_label_);
+}
+
+// Relays hold the tokens of a replaced secret until they renew them.
+bool TokenAuthority::has_matching_key(const auto& is_match) const {
+  return std::ranges::any_of(
+      peer_secret_.list_values(kTokenLifetime),
+      [&](const std::string& secret) { return is_match(compute_hmac_sha256(secret, key_label_)); });
 }
 
 std::string TokenAuthority::compute_signature(std::string_view purpose,
                                               std::string_view contents) const {
-  return sign_contents(keys_.front(), purpose, contents);
+  return sign_contents(derive_signing_key(), purpose, contents);
 }
 
 bool TokenAuthority::is_signature_valid(std::string_view signature, std::string_view purpose,
                                         std::string_view contents) const {
-  return std::ranges::any_of(keys_, [&](const std::string& key) {
+  return has_matching_key([&](const std::string& key) {
     return are_secrets_equal(signature, sign_contents(key, purpose, contents));
   });
 }
@@ -57,37 +63,15 @@ std::string TokenAuthority::sign_token(SessionIdentity identity, WallTime now) c
   identity.expiry_time = now + kTokenLifetime / 1us;
   const std::string contents =
       codec::encode(identity, std::max(callbacks_.get_cluster_version(), kFormatVersion2));
-  return compute_hmac_sha256(keys_.front(), contents) + contents;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-TokenAuthority::TokenAuthority(std::string_view peer_secret, uint64_t system_identifier)
-    : key_(compute_hmac_sha256(peer_secret, fmt::format("resumption {}", system_identifier))) {}
-=======
-TokenAuthority::TokenAuthority(RotatingSecret peer_secret, uint64_t system_identifier)
-    : peer_secret_(std::move(peer_secret)),
-      key_label_(fmt::format("resumption {}", system_identifier)) {}
-
-std::string TokenAuthority::compute_signature(std::string_view secret,
-                                              std::string_view contents) const {
-  return compute_hmac_sha256(compute_hmac_sha256(secret, key_label_), contents);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  return compute_hmac_sha256(derive_signing_key(), contents) + contents;
 }
 
 SessionIdentity TokenAuthority::verify_token(std::string_view token) const {
   const std::string_view signature = token.substr(0, kSignatureSize);
   token.remove_prefix(signature.size());
-<<<<<<< HEAD
-  if (std::ranges::none_of(keys_, [&](const std::string& key) {
+  if (!has_matching_key([&](const std::string& key) {
         return are_secrets_equal(signature, compute_hmac_sha256(key, token));
       })) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (!are_secrets_equal(signature, compute_hmac_sha256(key_, token))) {
-=======
-  // Relays hold the tokens of a replaced secret until they renew them.
-  if (std::ranges::none_of(peer_secret_.list_values(kTokenLifetime),
-                           [&](const std::string& secret) {
-                             return are_secrets_equal(signature, compute_signature(secret, token));
-                           })) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     throw_invalid_token("has an invalid signature");
   }
   auto identity = codec::decode<SessionIdentity>(token, "a token", sql_state::kProtocolViolation);
@@ -106,7 +90,7 @@ void TokenAuthority::revoke_earlier_tokens(const SessionIdentity& identity) {
 
 void TokenAuthority::add_revocation(const Revocation& revocation) {
   {
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     remove_expired_entries_unlocked();
     Entry& entry = entries_[revocation.session_id];
     if (entry.min_generation >= revocation.min_generation) {
@@ -123,7 +107,7 @@ std::string TokenAuthority::export_revocations(uint64_t& position) {
   std::string contents;
   ByteWriter writer(contents);
   {
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     remove_expired_entries_unlocked();
     for (position = std::max(position, removed_revocation_count_);
          position - removed_revocation_count_ < revocations_.size() &&
@@ -151,7 +135,7 @@ void TokenAuthority::import_revocations(std::string_view bytes) {
       add_revocation(revocation);
     }
     // A terminated session can have resumed before its revocation arrived.
-    const std::lock_guard guard(mutex_);
+    const LockGuard guard(mutex_);
     if (const auto entry = entries_.find(revocation.session_id);
         revocation.min_generation == UINT64_MAX && entry != entries_.end() &&
         entry->second.attachment != nullptr) {
@@ -209,44 +193,13 @@ TokenAuthority::Attachment::~Attachment() {
 }
 
 std::string TokenAuthority::Attachment::issue_token(Term term, WallTime now) {
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  {
-    const std::lock_guard guard(authority_.mutex_);
-    authority_.entries_.at(identity_.session_id).min_generation = identity_.generation;
-  }
-=======
-  {
-    const LockGuard guard(authority_.mutex_);
-    authority_.entries_.at(identity_.session_id).min_generation = identity_.generation;
-  }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   identity_.term = std::max(identity_.term, term);
-<<<<<<< HEAD
   return authority_.sign_token(identity_, now);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  identity_.expiry_time = now + kTokenLifetime / 1us;
-  const std::string contents = codec::encode(identity_, kFormatVersion2);
-  return compute_hmac_sha256(authority_.key_, contents) + contents;
-=======
-  identity_.expiry_time = now + kTokenLifetime / 1us;
-  const std::string contents = codec::encode(identity_, kFormatVersion2);
-  return authority_.compute_signature(authority_.peer_secret_.list_values().front(), contents) +
-         contents;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void TokenAuthority::Attachment::revoke_tokens() {
-<<<<<<< HEAD
   authority_.add_revocation(
       {identity_.session_id, UINT64_MAX, get_wall_time() + kRevocationLifetime / 1us});
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard guard(authority_.mutex_);
-  authority_.entries_.at(identity_.session_id).min_generation = UINT64_MAX;
-=======
-  const LockGuard guard(authority_.mutex_);
-  authority_.entries_.at(identity_.session_id).min_generation = UINT64_MAX;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace walshift::server

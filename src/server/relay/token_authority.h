@@ -112,8 +112,8 @@ class TokenAuthority {
     TimePoint expiry_time;  // Every token that the entry rejects has expired by then.
   };
 
-  // The first key signs.
-  std::vector<std::string> list_keys(Duration grace_period = {}) const;
+  std::string derive_signing_key() const;
+  bool has_matching_key(const auto& is_match) const;
   void add_revocation(const Revocation& revocation);
   void remove_expired_entries_unlocked() REQUIRES(mutex_);
 

@@ -3,13 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "server/session/session.h"
-<<<<<<< HEAD
 #include "sql/access/privileges.h"
-#include "transaction/database.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "sql/executor/stored_cursor.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+#include "transaction/database.h"
 #include "types/text.h"
 
 namespace walshift::server {
@@ -91,11 +87,24 @@ PreparedStatement::PreparedStatement(sql::PlanPtr plan, std::string_view text)
   refresh_plan_properties();
 }
 
-PreparedStatement::PreparedStatement(sql::ParameterizedPlan prepared, std::string_view text,
-                                     types::TimeZone zone)
-    : PreparedStatement(std::move(prepared.plan), text) {
-  template_source_ =
-      std::make_unique<TemplateSource>(std::string(text), std::move(prepared.parameters), zone);
+PreparedStatementPtr PreparedStatement::prepare_from_template(Session& session,
+                                                              std::string_view text) {
+  std::optional<sql::ParameterizedPlan> prepared =
+      session.get_engine().prepare_template(text, session);
+  // The registry cannot unload a template.
+  if (!prepared || (prepared->plan->get_memory_size() > kMaxUnchargedStatementSize &&
+                    !prepared->plan->try_make_resident())) {
+    return nullptr;
+  }
+  wait_for_current_state(session);  // A description reveals the catalog.
+  if (!sql::Engine::is_plan_current(*prepared->plan, session)) {
+    return nullptr;
+  }
+  auto statement = std::make_shared<PreparedStatement>(std::move(prepared->plan), text);
+  statement->preparation_time_ = session.get_statement_start_time();
+  statement->template_source_ = std::make_unique<TemplateSource>(
+      std::string(text), std::move(prepared->parameters), session.get_format_options().time_zone);
+  return statement;
 }
 
 // Under another catalog, the literals can have other types and values.
@@ -215,7 +224,6 @@ void PreparedStatement::check_transaction_state(Session& session) const {
   }
 }
 
-<<<<<<< HEAD
 bool PreparedStatement::is_prepared_by_current_statement(const Session& session) const {
   return preparation_time_ == session.get_statement_start_time();
 }
@@ -233,14 +241,7 @@ void PreparedStatement::refresh_catalog_for_parameters(Session& session) const {
 
 CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters,
                                          bool is_described) {
-  if (parameters.size() != get_parameter_types().size()) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters) {
-  if (parameters.size() != get_parameter_types().size()) {
-=======
-CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters) {
   if (parameters.size() < get_parameter_types().size()) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     throw Error(sql_state::kUndefinedParameter, "there is no parameter ${}",
                 get_parameter_types().size());
   }
@@ -255,27 +256,25 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
     if (root_->has_type("LockStmt") && !session.get_transaction_block().is_in_block()) {
       throw make_no_block_error("LOCK TABLE");
     }
-<<<<<<< HEAD
     wait_for_current_state(session);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    session.wait_for_lease();
-=======
-    session.wait_for_lease();
+    const auto keep_standby_snapshot = [&] {
+      // A standby has no lock that would keep replay from changing the columns since the Parse
+      // message.
+      if (session.get_status().primary_term == 0 && !plan_->is_ddl() &&
+          is_prepared_by_current_statement(session)) {
+        session.get_transaction().keep_snapshot();
+      }
+    };
     if (template_source_) {
+      keep_standby_snapshot();
       if (sql::Engine::is_plan_current(*plan_, session)) {
         parameters = template_source_->literals;
       } else {
         replace_template(session);
       }
     }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     session.get_request_memory().begin_execution(*plan_);
-    // A standby has no lock that would keep replay from changing the columns since the Parse
-    // message.
-    if (session.get_status().primary_term == 0 && !plan_->is_ddl() &&
-        is_prepared_by_current_statement(session)) {
-      session.get_transaction().keep_snapshot();
-    }
+    keep_standby_snapshot();
     // The engine can replace the plan before it throws.
     const absl::Cleanup plan_update = [&, old_plan = plan_.get()] {
       if (plan_.get() != old_plan) [[unlikely]] {
@@ -357,17 +356,9 @@ void Portal::start(Session& session, bool is_described) {
         ? *abort_error_
         : Error(sql_state::kObjectNotInPrerequisiteState, "portal cannot be run after it failed");
   }
-<<<<<<< HEAD
-  if (!cursor_) {
+  if (!is_started()) {
     run_step(
         [&] { cursor_ = statement_->open_cursor(session, std::move(parameters_), is_described); });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (!cursor_) {
-    run_step([&] { cursor_ = statement_->open_cursor(session, std::move(parameters_)); });
-=======
-  if (!is_started()) {
-    run_step([&] { cursor_ = statement_->open_cursor(session, std::move(parameters_)); });
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 }
 

@@ -47,11 +47,12 @@ class PreparedStatement {
                     std::span<const Oid> parameter_oids = {}, const Utility* utility = nullptr,
                     std::optional<types::TimeZone> literal_zone = std::nullopt);
 
-  // For a Parse message without parameters. `prepared` is the template of `text`.
-  PreparedStatement(sql::ParameterizedPlan prepared, std::string_view text, types::TimeZone zone);
-
   // If `plan` has parameters instead of the literals of a simple query, `text` is that query.
   explicit PreparedStatement(sql::PlanPtr plan, std::string_view text = {});
+
+  // For a Parse message without parameters. Returns null if no template can stand for `text`.
+  static std::shared_ptr<PreparedStatement> prepare_from_template(Session& session,
+                                                                  std::string_view text);
 
   bool is_empty() const { return root_ == nullptr; }
   bool is_select() const { return is_select_; }

@@ -95,17 +95,7 @@ bool Session::is_superuser() const {
 }
 
 bool Session::can_read_setting(Setting setting) const {
-<<<<<<< HEAD
   return !is_superuser_only(setting) || is_superuser();
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  return (setting != Setting::kDataDirectory && setting != Setting::kSslCertFile &&
-          setting != Setting::kSslKeyFile) ||
-         is_superuser();
-=======
-  return (setting != Setting::kDataDirectory && setting != Setting::kSslCertFile &&
-          setting != Setting::kSslKeyFile && setting != Setting::kWalArchiveDirectory) ||
-         is_superuser();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void Session::refresh_primary_term() { set_primary_term(get_node().get_writable_term()); }

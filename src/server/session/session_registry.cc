@@ -60,7 +60,8 @@ void SessionRegistry::visit_sessions(const Visitor& visitor) const {
 }
 
 const SessionStatus* SessionRegistry::find_crashed_session() const {
-  if (const std::unique_lock lock = try_lock_after_crash(mutex_)) {
+  if (try_lock_after_crash(mutex_)) {
+    const UniqueLock lock(mutex_, std::adopt_lock);
     const runtime::Task* task = &runtime::Task::get_current();
     for (const auto& [process_id, status] : sessions_) {
       if (status->task.get() == task) {
@@ -71,13 +72,14 @@ const SessionStatus* SessionRegistry::find_crashed_session() const {
   return nullptr;
 }
 
-std::unique_lock<std::mutex> try_lock_after_crash(std::mutex& mutex) {
-  const TimePoint deadline = make_deadline(100ms);
-  std::unique_lock lock(mutex, std::defer_lock);
-  while (!lock.try_lock() && get_monotonic_time() < deadline) {
-    sched_yield();
+bool try_lock_after_crash(Mutex& mutex) {
+  for (const TimePoint deadline = make_deadline(100ms); get_monotonic_time() < deadline;
+       sched_yield()) {
+    if (mutex.try_lock()) {
+      return true;
+    }
   }
-  return lock;
+  return false;
 }
 
 void cancel_statement(const SessionStatus& status) {

@@ -100,7 +100,7 @@ class SessionRegistry {
 
 // For the handler of a fatal signal, whose own thread can hold `mutex`. Gives up after a short
 // time.
-std::unique_lock<std::mutex> try_lock_after_crash(std::mutex& mutex);
+bool try_lock_after_crash(Mutex& mutex) TRY_ACQUIRE(true, mutex);
 
 // Cancels the statement that the session is running, if any.
 void cancel_statement(const SessionStatus& status);

@@ -16,7 +16,6 @@ constexpr size_t kStatementOverhead = 448;
 // An entry with its Portal and a small execution.
 constexpr size_t kPortalOverhead = size_t{8} << 10;
 
-<<<<<<< HEAD
 // The first byte of an exported statement.
 enum class ExportKind : uint8_t {
   kText,  // The text and the parameter types.
@@ -52,11 +51,9 @@ uint64_t compute_column_checksum(const PreparedStatement& statement) {
   }
   return compute_checksum(bytes);
 }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+
 // Debian's Abseil has its own string_view, which its containers need for a lookup without a copy.
 absl::string_view make_key(std::string_view name) { return {name.data(), name.size()}; }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 bool can_save(const PreparedStatement& statement) {
   return statement.get_plan() && !statement.get_plan()->is_ddl();

@@ -146,7 +146,7 @@ void TransactionBlock::begin() {
 void TransactionBlock::wait_for_error_dependencies(const Error& error) {
   if (error.get_state() != sql_state::kQueryCanceled &&
       error.get_message() != make_lost_transaction_error().get_message()) {
-    transaction_->wait_for_dependencies();
+    transaction_->get_visibility().wait_for_dependencies();
   }
 }
 
@@ -155,13 +155,7 @@ void TransactionBlock::run_deferred_checks() {
     sql::check_deferred_violations(session_, /*is_commit=*/true);
   } catch (const Error& error) {
     transaction_->rollback();
-<<<<<<< HEAD
     wait_for_error_dependencies(error);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    transaction_->wait_for_dependencies();
-=======
-    transaction_->get_visibility().wait_for_dependencies();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     throw;
   }
 }
@@ -254,13 +248,7 @@ void TransactionBlock::fail(const Error& error) {
   } else {
     rollback_to_savepoint(savepoints_.back().name);
   }
-<<<<<<< HEAD
   wait_for_error_dependencies(error);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  transaction_->wait_for_dependencies();
-=======
-  transaction_->get_visibility().wait_for_dependencies();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void TransactionBlock::create_savepoint(std::string name) {

@@ -20,6 +20,14 @@ std::vector<std::string> read_secret_values(const Path& path) {
   return values;
 }
 
+std::vector<std::string> read_peer_secrets(const Configuration& configuration) {
+  std::vector<std::string> values = read_secret_values(configuration.peer_secret_file);
+  if (const Path path = configuration.peer_secret_file.native() + ".alternate"; exists(path)) {
+    values.push_back(read_secret_file(path));
+  }
+  return values;
+}
+
 CredentialDigests compute_credential_digests(const Configuration& configuration) {
   // Both digests include the peer secret, so neither can be used to test guesses of the password.
   std::string accepted = "accepted";

@@ -12,6 +12,9 @@ inline Path get_previous_secret_path(Path path) { return path += ".previous"; }
 // Returns the value in `path`, and then the other accepted ones.
 std::vector<std::string> read_secret_values(const Path& path);
 
+// Like read_secret_values, with the value in "FILE.alternate", which serves a manual replacement.
+std::vector<std::string> read_peer_secrets(const Configuration& configuration);
+
 // Show whether a node has loaded a step of a rotation, and reveal no secret.
 struct CredentialDigests {
   std::string accepted;  // Of all passwords, peer secrets and authorities.

@@ -103,7 +103,7 @@ inline const SettingDefinition& get_definition(Setting setting) {
 // Returns whether only a superuser may read `setting`.
 inline bool is_superuser_only(Setting setting) {
   return setting == Setting::kDataDirectory || setting == Setting::kSslCertFile ||
-         setting == Setting::kSslKeyFile;
+         setting == Setting::kSslKeyFile || setting == Setting::kWalArchiveDirectory;
 }
 
 // Names are case-insensitive.

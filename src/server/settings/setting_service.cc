@@ -90,16 +90,6 @@ void SettingService::assign_values(const SettingTexts& cluster_texts,
       snapshot.source_files[setting] = path;
     }
   }
-<<<<<<< HEAD
-  snapshot->tls = load_tls_context(values);
-  const std::string password = read_secret_file(configuration.password_file);
-  snapshot->superuser_verifier = make_scram_verifier(password, password_salt_);
-  snapshot->superuser_password_hash = compute_sha256(password);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  snapshot->tls = load_tls_context(values);
-  snapshot->superuser_verifier =
-      make_scram_verifier(read_secret_file(configuration.password_file), password_salt_);
-=======
 }
 
 std::shared_ptr<SettingSnapshot> SettingService::make_snapshot(Configuration configuration) const {
@@ -115,13 +105,13 @@ std::shared_ptr<SettingSnapshot> SettingService::make_snapshot(Configuration con
   snapshot->credential_digests = compute_credential_digests(configuration);
   snapshot->tls = load_tls_context(snapshot->values);
   snapshot->member_tls = runtime::load_certificate_directory(configuration.certificate_directory);
-  snapshot->peer_secrets = read_secret_values(configuration.peer_secret_file);
+  snapshot->peer_secrets = read_peer_secrets(configuration);
   for (const std::string& password : read_secret_values(configuration.password_file)) {
     snapshot->superuser_verifiers.push_back(make_scram_verifier(password, password_salt_));
+    snapshot->superuser_password_hashes.push_back(compute_sha256(password));
   }
 
   const auto assign_text = std::bind_front(assign_node_default, std::ref(snapshot->values));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   assign_text(Setting::kClusterName, configuration.cluster_name);
   assign_text(Setting::kDataDirectory, configuration.data_directory.string());
   assign_text(Setting::kMaxReplicationSlots, std::to_string(slot::kMaxSlotCount));

@@ -196,7 +196,8 @@ void write_copy_header(std::string& output, const CopyOptions& options) {
 
 CopyOptions resolve_copy_options(const sql::Node& statement, const PreparedStatement& query) {
   const ResultColumns* columns = query.find_result_columns();
-  if (columns == nullptr || columns->empty()) {
+  if (columns == nullptr ||
+      (columns->empty() && (statement["is_from"].get_boolean() || statement["options"]))) {
     throw_unsupported("COPY without columns");
   }
   return parse_copy_options(statement, get_column_names(*columns));
@@ -262,34 +263,11 @@ CursorPtr execute_copy(Session& session, const NodePtr& statement) {
     throw_unsupported("COPY FROM with WHERE");
   }
   const PreparedStatementPtr query = prepare_source_query(session, statement);
-<<<<<<< HEAD
   const CopyOptions options = resolve_copy_options(*statement, *query);
   const uint64_t row_count = (*statement)["is_from"].get_boolean()
                                  ? copy_from_client(session, format_table_name(*statement),
                                                     *query->find_result_columns(), options)
                                  : copy_to_client(session, *query, *statement);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const ResultColumns* columns = query->find_result_columns();
-  if (columns == nullptr || columns->empty()) {
-    throw_unsupported("COPY without columns");
-  }
-  const CopyOptions options = parse_copy_options(*statement, get_column_names(*columns));
-  const uint64_t row_count =
-      (*statement)["is_from"].get_boolean()
-          ? copy_from_client(session, format_table_name(*statement), *columns, options)
-          : copy_to_client(session, *query, options);
-=======
-  const ResultColumns* columns = query->find_result_columns();
-  if (columns == nullptr ||
-      (columns->empty() && ((*statement)["is_from"].get_boolean() || (*statement)["options"]))) {
-    throw_unsupported("COPY without columns");
-  }
-  const CopyOptions options = parse_copy_options(*statement, get_column_names(*columns));
-  const uint64_t row_count =
-      (*statement)["is_from"].get_boolean()
-          ? copy_from_client(session, format_table_name(*statement), *columns, options)
-          : copy_to_client(session, *query, options);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   return make_result(fmt::format("COPY {}", row_count));
 }
 

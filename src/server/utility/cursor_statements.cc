@@ -55,16 +55,8 @@ CursorPtr execute_declare(Session& session, const sql::Node& statement, const Po
   if (!is_holdable && !session.get_transaction_block().is_in_block()) {
     throw make_no_block_error("DECLARE CURSOR");
   }
-<<<<<<< HEAD
-  session.get_statements().add_portal(statement["portalname"].get_string(), query);
-  query->start(session, /*is_described=*/false);  // Fixes the cursor's snapshot.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  session.get_statements().add_portal(statement["portalname"].get_string(), query);
-  query->start(session);  // Fixes the cursor's snapshot.
-=======
   session.get_statements().add_portal(statement["portalname"].get_string(), query, is_holdable);
-  query->start(session);  // Fixes the cursor's snapshot.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  query->start(session, /*is_described=*/false);  // Fixes the cursor's snapshot.
   return make_result("DECLARE CURSOR");
 }
 

@@ -95,23 +95,18 @@ bool validate_plan(const StatementPlan& plan, SessionContext& session) {
   return plan.is_current(session);
 }
 
-<<<<<<< HEAD
 // Returns false if the rows have advanced past a change that the statement's catalog lacks.
 bool try_prepare_read(transaction::Transaction& transaction) {
   if (transaction.get_options().isolation_level == transaction::IsolationLevel::kRepeatableRead) {
     return true;  // begin_statement has waited.
   }
-  const uint64_t version = transaction.get_view().snapshot->catalog->get_version();
-  return transaction.prepare_read().snapshot->catalog->get_version() == version;
+  transaction::Visibility& visibility = transaction.get_visibility();
+  const uint64_t version = visibility.get_view().snapshot->catalog->get_version();
+  return visibility.prepare_read().snapshot->catalog->get_version() == version;
 }
 
-// True for errors in the statement's text, as opposed to cancellation or a failed lock wait.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-// True for errors in the statement's text, as opposed to cancellation or a failed lock wait.
-=======
 // True for errors in the statement's text and for a lack of memory, for which the ordinary path
 // waits, as opposed to cancellation or a failed lock wait.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 bool is_statement_error(const Error& error) {
   const std::string_view error_class = error.get_state().substr(0, 2);
   return error_class == "0A" || error_class == "22" || error_class == "3F" || error_class == "42" ||
@@ -197,13 +192,7 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
       plan = std::make_unique<const StatementPlan>(
           statement, parameter_oids,
           BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
-<<<<<<< HEAD
-                          &object_names, options.enums, zone});
-||||||| f3cb858 (Restore the tree of 0.2.0)
-                          options.object_names, options.enums, zone});
-=======
-                          options.object_names, options.enums, zone, options.datetime_style});
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+                          &object_names, options.enums, zone, options.datetime_style});
     });
     if (is_cached_by_default(*plan)) {
       plan_cache_->add_plan(plan);
@@ -294,12 +283,6 @@ std::optional<ParameterizedPlan> Engine::bind_template(std::string_view template
   }
 }
 
-<<<<<<< HEAD
-const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session,
-                                             bool is_described) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session) {
-=======
 std::optional<ParameterizedPlan> Engine::prepare_template(std::string_view text,
                                                           SessionContext& session) {
   const std::optional<StatementTemplate> extracted = make_template(text);
@@ -363,8 +346,8 @@ bool Engine::is_plan_current(const Plan& plan, SessionContext& session) {
   return validate_plan(static_cast<const StatementPlan&>(plan), session);
 }
 
-const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& session,
+                                             bool is_described) {
   transaction::Transaction& transaction = session.get_transaction();
   const auto& old_plan = static_cast<const StatementPlan&>(*plan);
   transaction.begin_statement();
@@ -394,16 +377,8 @@ const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& sess
 }
 
 std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Value> parameters,
-<<<<<<< HEAD
                                             SessionContext& session, bool is_described) {
-  WALSHIFT_CHECK(parameters.size() == plan->get_parameter_types().size());
-||||||| f3cb858 (Restore the tree of 0.2.0)
-                                            SessionContext& session) {
-  WALSHIFT_CHECK(parameters.size() == plan->get_parameter_types().size());
-=======
-                                            SessionContext& session) {
   WALSHIFT_CHECK(parameters.size() >= plan->get_parameter_types().size());
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (plan->is_ddl()) {
     const auto start_query = [&](const Statement& query, bool needs_rows) {
       PlanPtr query_plan = prepare(query, {}, session);

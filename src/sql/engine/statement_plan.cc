@@ -52,8 +52,7 @@ class QueryCursor final : public Cursor, public TableReader {
         execution_(session, source_.plan.subplans, source_.plan.variable_count,
                    std::move(parameters)) {
     execution_.set_statistics(source_.statistics);
-<<<<<<< HEAD
-    rows_ = source_.root.open_stream(execution_);
+    rows_ = source_.plan.root.open_stream(execution_);
     readers_.push_back(this);
   }
 
@@ -61,11 +60,6 @@ class QueryCursor final : public Cursor, public TableReader {
 
   bool is_reading_table(Oid table_oid) const override {
     return !is_at_end_ && static_cast<const StatementPlan&>(*source_.owner).uses_table(table_oid);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    rows_ = source_.root.open_stream(execution_);
-=======
-    rows_ = source_.plan.root.open_stream(execution_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 
   bool fetch_row() override {
@@ -78,16 +72,10 @@ class QueryCursor final : public Cursor, public TableReader {
     }
     const bool has_row = rows_.advance();
     if (source_.locks_rows) {
-<<<<<<< HEAD
-      transaction_.wait_for_dependencies();
+      transaction_.get_visibility().wait_for_dependencies();
       if (!has_row) {
         retention_ = nullptr;
       }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      transaction_.wait_for_dependencies();
-=======
-      transaction_.get_visibility().wait_for_dependencies();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
     row_count_ += has_row ? 1 : 0;
     is_at_end_ = !has_row;
@@ -197,8 +185,10 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
   required_privileges_ = list_required_privileges(bound_, usage);
   const auto& row_locked_tables = usage.row_locked_tables;
   locks_rows_ = !row_locked_tables.empty();
+  locks_scanned_rows_ = locks_rows_;
   absl::flat_hash_set<Oid> seen_tables;
   for (const StatementBody* body : list_bodies(bound_)) {
+    locks_scanned_rows_ |= make_target_item(*body).locks_rows;
     if (const ModifyTarget* target = find_target(*body)) {
       seen_tables.insert(target->table->oid);
       table_locks_.push_back({target->table->oid, LockMode::kRowExclusive});
@@ -219,8 +209,8 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
                                               : LockMode::kAccessShare});
     }
   }
-  has_source_tables_ = target_ != nullptr
-                           ? table_locks_.size() > 1 || planner.get_usage().reads_virtual_table
+  has_source_tables_ = target_ != nullptr && bound_.writing_tables.empty()
+                           ? table_locks_.size() > 1 || usage.reads_virtual_table
                            : !table_locks_.empty();
   if (explain_) {
     result_columns_ = {{"QUERY PLAN", explain_->is_json ? types::kJson : types::kText}};
@@ -309,28 +299,21 @@ std::unique_ptr<Cursor> StatementPlan::open_cursor(
     // The publication can have been dropped since the snapshot.
     check_replica_identity(*session.get_transaction().get_newest_catalog());
   }
-<<<<<<< HEAD
-  return explain_
-             ? explain_body(self, std::move(parameters), session)
-             : execute_body(self, std::move(parameters), session, nullptr, std::move(retention));
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  return explain_ ? explain_body(self, std::move(parameters), session)
-                  : execute_body(self, std::move(parameters), session, nullptr);
-=======
   PlanVariants::Variant variant = choose_variant(parameters, session);
   return explain_ ? explain_body(self, variant, std::move(parameters), session)
-                  : execute_body(self, std::move(variant), std::move(parameters), session, nullptr);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+                  : execute_body(self, std::move(variant), std::move(parameters), session, nullptr,
+                                 std::move(retention));
 }
 
-<<<<<<< HEAD
 std::unique_ptr<Cursor> StatementPlan::execute_body(
-    const PlanPtr& self, types::Row parameters, SessionContext& session, PlanStatistics* statistics,
+    const PlanPtr& self, PlanVariants::Variant variant, types::Row parameters,
+    SessionContext& session, PlanStatistics* statistics,
     transaction::KeyUpdateRetention retention) const {
-  if (target_ != nullptr) {
-    // The first read of the target can advance the snapshot past a REVOKE.
+  const PhysicalPlan& plan = variant ? *variant : *fixed_plan_;
+  if (target_ != nullptr || !bound_.writing_tables.empty()) {
+    // The first read of a target can advance the snapshot past a REVOKE.
     transaction::Transaction& transaction = session.get_transaction();
-    const transaction::StatementView& view = transaction.get_view();
+    const transaction::StatementView& view = transaction.get_visibility().get_view();
     const auto recheck_privileges = [&, can_advance = view.snapshot->lsn < view.dependency_lsn,
                                      version = view.snapshot->catalog->get_version()] {
       if (can_advance && view.snapshot->catalog->get_version() != version) {
@@ -339,62 +322,29 @@ std::unique_ptr<Cursor> StatementPlan::execute_body(
       }
     };
     std::unique_ptr<Cursor> result;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-std::unique_ptr<Cursor> StatementPlan::execute_body(const PlanPtr& self, types::Row parameters,
-                                                    SessionContext& session,
-                                                    PlanStatistics* statistics) const {
-  if (target_ != nullptr) {
-=======
-std::unique_ptr<Cursor> StatementPlan::execute_body(const PlanPtr& self,
-                                                    PlanVariants::Variant variant,
-                                                    types::Row parameters, SessionContext& session,
-                                                    PlanStatistics* statistics) const {
-  const PhysicalPlan& plan = variant ? *variant : *fixed_plan_;
-  if (target_ != nullptr || !bound_.writing_tables.empty()) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     try {
       Execution execution(session, plan.subplans, plan.variable_count, std::move(parameters));
       execution.set_statistics(statistics);
-<<<<<<< HEAD
-      result = modify_table(execution);
-    } catch (const Error& error) {
+      result = bound_.writing_tables.empty() ? modify_table(plan.root, execution)
+                                             : execute_all_bodies(plan, execution);
+    } catch (Error& error) {
       if (!error.is_fatal()) {
         recheck_privileges();
       }
-      throw redact_row_values(error, target_->table->oid, session);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      return modify_table(execution);
-    } catch (const Error& error) {
-      throw redact_row_values(error, target_->table->oid, session);
-=======
-      return bound_.writing_tables.empty() ? modify_table(plan.root, execution)
-                                           : execute_all_bodies(plan, execution);
-    } catch (Error& error) {
       for (const StatementBody* body : list_bodies(bound_)) {
         if (const ModifyTarget* target = find_target(*body)) {
           error = redact_row_values(error, target->table->oid, session);
         }
       }
       throw;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
     recheck_privileges();
     return result;
   }
   return std::make_unique<QueryCursor>(
-<<<<<<< HEAD
-      QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,
-                          !table_locks_.empty(), statistics, std::get<Query>(bound_.body)},
-      std::move(parameters), session, std::move(retention));
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      QueryCursor::Source{self, root_, subplans_, variable_count_, outputs_, locks_rows_,
-                          !table_locks_.empty(), statistics, std::get<Query>(bound_.body)},
-      std::move(parameters), session);
-=======
       QueryCursor::Source{self, plan, std::move(variant), locks_rows_, !table_locks_.empty(),
                           statistics, std::get<Query>(bound_.body)},
-      std::move(parameters), session);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+      std::move(parameters), session, std::move(retention));
 }
 
 std::unique_ptr<Cursor> StatementPlan::modify_table(const Operator& root,

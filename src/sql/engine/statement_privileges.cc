@@ -28,15 +28,8 @@ std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& st
   const auto add_target = [&](const ModifyTarget& target, Privileges privilege, bool is_read) {
     // Each reference to a table has its own entry, so any other reference still needs SELECT.
     if (!is_read) {
-<<<<<<< HEAD
       required.erase(std::ranges::find_if(required, [&](const RequiredPrivilege& each) {
         return each.table_oid == target.table->oid && each.view_oid == kInvalidOid;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      required.erase(std::ranges::find(required, target.table->oid, &RequiredPrivilege::table_oid));
-=======
-      required.erase(std::ranges::find_if(required, [&](const RequiredPrivilege& entry) {
-        return entry.table_oid == target.table->oid && entry.view_oid == kInvalidOid;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       }));
     }
     required.push_back({target.table->oid, privilege});
