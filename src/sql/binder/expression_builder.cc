@@ -46,19 +46,11 @@ bool may_have_abbreviation(std::string_view literal) {
 }
 
 // True if `literal` has the same value in every time zone.
-<<<<<<< HEAD
-bool has_explicit_zone(std::string_view literal, Oid type) {
-  static const types::FormatOptions shifted{*types::TimeZone::parse_setting("1")};
+bool has_explicit_zone(std::string_view literal, Oid type, types::DatetimeStyle style) {
+  static const types::TimeZone shifted_zone = *types::TimeZone::parse_setting("1");
   if (may_have_abbreviation(literal)) {
     return false;
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-bool has_explicit_zone(std::string_view literal, Oid type) {
-  static const types::FormatOptions shifted{*types::TimeZone::parse_setting("1")};
-=======
-bool has_explicit_zone(std::string_view literal, Oid type, types::DatetimeStyle style) {
-  static const types::TimeZone shifted_zone = *types::TimeZone::parse_setting("1");
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   try {
     return types::compare_values(
                types::parse_text(literal, type, {.datetime_style = style}),
@@ -139,7 +131,6 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
       state.literal_zone = environment.time_zone;
     }
   }
-<<<<<<< HEAD
   // These types ignore an abbreviation, but reject one that the session does not know.
   if (const Oid target = types::get_scalar_type(type.oid);
       (target == types::kTimestamp || target == types::kDate || target == types::kTime) &&
@@ -147,35 +138,17 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
       may_have_abbreviation(constant.value.get_text())) {
     state.literal_zone = environment.time_zone;
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   if (uses_style) {
     state.literal_style = style;
   }
   types::Value value;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   try {
     value = types::cast_value(
         constant.value, source, type, context,
         {.time_zone = environment.time_zone.value_or(types::TimeZone()),
          .object_names = environment.object_names,
-<<<<<<< HEAD
-         .enums = environment.enums != nullptr ? environment.enums : &environment.catalog});
-    constant.type = type;
-    if (is_literal && type.oid == types::kRegclass && !constant.value.is_null() &&
-        state.expanding_views.empty()) {
-      const auto oid = static_cast<Oid>(constant.value.get_integer());
-      if (environment.catalog.find_sequence(oid) != nullptr) {
-        state.named_sequence_oids.push_back(oid);
-      }
-    }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-         .enums = environment.enums != nullptr ? environment.enums : &environment.catalog});
-    constant.type = type;
-=======
          .enums = environment.enums != nullptr ? environment.enums : &environment.catalog,
          .datetime_style = style});
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   } catch (const Error&) {
     // An invalid literal is always an error, a failing cast only if it is evaluated.
     if (is_literal) {
@@ -188,6 +161,13 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
   }
   constant.value = std::move(value);
   constant.type = type;
+  if (is_literal && type.oid == types::kRegclass && !constant.value.is_null() &&
+      state.expanding_views.empty()) {
+    const auto oid = static_cast<Oid>(constant.value.get_integer());
+    if (environment.catalog.find_sequence(oid) != nullptr) {
+      state.named_sequence_oids.push_back(oid);
+    }
+  }
 }
 
 // The operators of oidvector ignore the lower bound, which is 0 for a literal and 1 for ARRAY[...].

@@ -6,12 +6,8 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/record.h"
-<<<<<<< HEAD
 #include "sql/binder/traversal.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "sql/functions/extensions.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "types/compare.h"
 
 namespace walshift::sql {

@@ -23,13 +23,9 @@ const Column& get_inserted_column(const Table& table, const Node& target) {
 }
 
 Expression bind_stored_default(const Column& column, Scope& scope) {
-<<<<<<< HEAD
-  const ScopedValue names(scope.state.named_sequence_oids,
-                          {});  // The statement has not named them.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+  // The statement has not named the sequences of a default.
+  const ScopedValue names(scope.state.named_sequence_oids, {});
   const ScopedValue is_stored(scope.state.is_stored_expression, true);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   return column.default_expression.empty()
              ? make_constant(column.type)
              : bind_column_default(*parse_expression(column.default_expression), column,
@@ -86,15 +82,8 @@ std::optional<FromItem> bind_joined_relations(const Node& list, Scope& scope) {
 void bind_new_row(ModifyTarget& target, const std::vector<Assignment>* assignments, Scope& scope) {
   const Table& table = *target.table;
   scope.relations[0].columns = allocate_table_row(table, target.new_row, scope);
-<<<<<<< HEAD
   const ScopedValue names(scope.state.named_sequence_oids, {});
   const ScopedValue independence(scope.state.is_session_independent, true);
-  Scope check_scope(scope.state);
-  check_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  Scope check_scope(scope.state);
-  check_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
-=======
   Scope row_scope(scope.state);
   row_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
   const ScopedValue is_stored(scope.state.is_stored_expression, true);
@@ -111,7 +100,6 @@ void bind_new_row(ModifyTarget& target, const std::vector<Assignment>* assignmen
                         {"column generation expressions"}, row_scope, column.type)});
     }
   }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const catalog::CheckConstraint& check : table.checks) {
     const ScopedValue rules(scope.state.uses_unicode_rules,
                             scope.state.uses_unicode_rules || check.replaced_oid != kInvalidOid);

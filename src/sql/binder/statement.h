@@ -34,16 +34,11 @@ struct CommonTable {
   std::shared_ptr<const Query> recursive_query;
   bool is_distinct = false;      // UNION instead of UNION ALL between the two terms.
   bool is_materialized = false;  // AS MATERIALIZED
-<<<<<<< HEAD
   bool is_copyable = false;      // AS NOT MATERIALIZED
-  bool runs_with_owner = false;  // Each run of its query discards its rows, even if uncorrelated.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   // Set for an INSERT, UPDATE or DELETE, which has ended before anything reads its rows. `query`
   // then only describes the columns.
   std::shared_ptr<const Modification> modification;
   bool is_referenced = false;  // Set only with `modification`.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 // A call that produces rows. A set-returning kCall fills `variables` with its result columns; any
@@ -103,10 +98,9 @@ struct FromItem {
   // kJoin: left and right. For kInner and kLeft, the right side may read the left's variables.
   std::vector<FromItem> children;
   JoinKind join_kind = JoinKind::kInner;
-  // On an item without children: a Prefilter, which reads only the rows that its arguments read.
   std::optional<Expression> condition;
-  // The outer columns that a volatile subquery read before it was rewritten, or the calls that it
-  // stands for. They are never evaluated, but make it run again for each row that they read.
+  // The outer columns that a volatile subquery read before it was rewritten. They are never
+  // evaluated, but make it run again for each row that they read.
   std::vector<Expression> lateral_references;
 
   // True if an outer join can produce NULL in place of a row of children[`index`].

@@ -33,19 +33,23 @@ struct LookupState {
   bool is_complete() const { return table && !unhashed_rows; }
 
   void hash_all_rows(Execution& execution) {
-    while (unhashed_rows && unhashed_rows->advance()) {
+    while (unhashed_rows && !table->has_failed_key() && unhashed_rows->advance()) {
       if (!spilled_rows && table->is_full()) {
         spilled_rows = make_spilled_map(execution);
       }
       spilled_rows ? spill_row(*spilled_rows, table->pack_row()) : table->add_row();
     }
     unhashed_rows.reset();
+    if (table && table->has_failed_key()) {
+      table.reset();
+      spilled_rows.reset();
+    }
   }
 
   // Abandons a table that becomes too large.
   void hash_rows(size_t max_row_count) {
     while (unhashed_rows && max_row_count-- > 0) {
-      if (table->is_too_large()) {
+      if (table->is_too_large() || table->has_failed_key()) {
         table.reset();
         unhashed_rows.reset();
       } else if (unhashed_rows->advance()) {
@@ -60,7 +64,14 @@ struct LookupState {
 RowStream open_lookup_stream(const CachedLookup& lookup, const LookupState& state,
                              Execution& execution) {
   std::string key;
-  if (!evaluate_key(lookup.probes, execution, key)) {
+  const std::optional<bool> has_key =
+      try_evaluate_key(lookup.probes, execution, key, lookup.defers_key_errors);
+  if (!has_key.has_value()) {
+    for (RowStream rows = lookup.input.open_stream(execution); rows.advance();) {
+      co_yield RowReady{};
+    }
+  }
+  if (!has_key.value_or(false)) {
     co_return;
   }
   const JoinTable& table = *state.table;
@@ -87,7 +98,7 @@ const LookupState& advance_lookup_state(const CachedLookup& lookup, Execution& e
   constexpr size_t kHashedRowsPerLookup = 4;
   LookupState& state = execution.get_state(&lookup, [] { return LookupState(); });
   if (state.scan_count++ == (lookup.index_lookup ? kUncachedLookupCount : kUncachedScanCount)) {
-    state.table.emplace(lookup.keys, lookup.saved_variables, execution);
+    state.table.emplace(lookup.keys, lookup.saved_variables, execution, lookup.defers_key_errors);
     state.unhashed_rows = lookup.input.open_stream(execution);
   }
   lookup.index_lookup ? state.hash_rows(kHashedRowsPerLookup) : state.hash_all_rows(execution);

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "sql/executor/buffers.h"
 #include "sql/functions/function.h"
 
 namespace walshift::sql {
@@ -13,12 +14,16 @@ namespace walshift::sql {
 // result merges two of them. Each row is added at most three times, whatever the frame's size.
 class FrameAggregator {
  public:
-  using AddRow = std::function<void(Accumulator& accumulator, int64_t row_index)>;
+  // Returns the size of the values that `accumulator` retains.
+  using AddRow = std::function<size_t(Accumulator& accumulator, int64_t row_index)>;
 
   // Without `may_merge`, or without a MergeableAccumulator, the aggregation restarts whenever the
   // frame's start moves.
-  FrameAggregator(const Function& function, bool may_merge, AddRow add_row)
-      : function_(function), may_merge_(may_merge), add_row_(std::move(add_row)) {}
+  FrameAggregator(const Function& function, bool may_merge, AddRow add_row, Execution& execution)
+      : function_(function),
+        may_merge_(may_merge),
+        add_row_(std::move(add_row)),
+        tail_memory_(execution) {}
 
   // Returns the result for the rows from `begin` up to, and excluding, `end`.
   types::Value aggregate_rows(int64_t begin, int64_t end);
@@ -34,6 +39,7 @@ class FrameAggregator {
   const Function& function_;
   const bool may_merge_;
   const AddRow add_row_;
+  OperatorMemory tail_memory_;
   int64_t begin_ = -1;
   int64_t pivot_ = -1;
   int64_t end_ = -1;

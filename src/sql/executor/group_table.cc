@@ -1,6 +1,6 @@
 #include "sql/executor/group_table.h"
 
-#include "types/key_codec.h"
+#include "sql/executor/computed_key.h"
 
 namespace walshift::sql {
 namespace {
@@ -55,7 +55,7 @@ void GroupTable::evaluate_group_key() {
 void GroupTable::encode_group_key(std::span<const Value> key_values) {
   key_.clear();
   for (size_t i = 0; i < key_values.size(); ++i) {
-    types::append_key(key_, key_values[i], aggregate_.group_keys[i].expression.type.oid);
+    append_computed_key(key_, key_values[i], aggregate_.group_keys[i].expression.type.oid);
   }
 }
 
@@ -159,7 +159,7 @@ void GroupTable::defer_arguments(const AggregateCall& aggregate, size_t index,
   key += sort_key;
   if (aggregate.is_distinct) {
     for (size_t i = 0; i < values.size(); ++i) {
-      types::append_key(key, values[i], aggregate.call.arguments[i].type.oid);
+      append_computed_key(key, values[i], aggregate.call.arguments[i].type.oid);
     }
     // The groups and the sort need the memory more.
     constexpr size_t kSizeWeight = 4;

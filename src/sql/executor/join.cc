@@ -11,104 +11,6 @@ namespace {
 
 using Chain = JoinTable::Chain;
 
-<<<<<<< HEAD
-struct LookupState {
-  size_t scan_count = 0;
-  std::optional<JoinTable> table;
-  std::optional<RowStream> unhashed_rows;  // Set while `table` is incomplete.
-  bool has_failed = false;  // A Prefilter can ignore the error, and the table then lacks rows.
-
-  bool is_complete() const { return table && !unhashed_rows; }
-
-  void hash_rows(size_t max_row_count) {
-    while (unhashed_rows && max_row_count-- > 0) {
-      if (has_failed || table->is_too_large()) {
-        table.reset();
-        unhashed_rows.reset();
-      } else if (unhashed_rows->advance()) {
-        table->add_row();
-      } else {
-        unhashed_rows.reset();
-      }
-    }
-  }
-};
-
-RowStream open_lookup_stream(const CachedLookup& lookup, const JoinTable& table,
-                             Execution& execution) {
-  std::string key;
-  for (Chain chain = table.find_rows(lookup.probes, execution, key); chain.has_rows();) {
-    table.restore_row(table.pop_row(chain), execution);
-    co_yield RowReady{};
-  }
-}
-
-// Counts one scan of `lookup`, and hashes its share of the rows.
-const LookupState& advance_lookup_state(const CachedLookup& lookup, Execution& execution) {
-  constexpr size_t kUncachedScanCount = 2;
-  constexpr size_t kUncachedLookupCount = 2048;
-  constexpr size_t kHashedRowsPerLookup = 4;
-  LookupState& state = execution.get_state(&lookup, [] { return LookupState(); });
-  if (state.scan_count++ == (lookup.index_lookup ? kUncachedLookupCount : kUncachedScanCount)) {
-    state.table.emplace(lookup.keys, lookup.saved_variables, execution, lookup.defers_key_errors);
-    state.unhashed_rows = lookup.input.open_stream(execution);
-  }
-  try {
-    state.hash_rows(lookup.index_lookup ? kHashedRowsPerLookup : SIZE_MAX);
-  } catch (const Error&) {
-    state.has_failed = true;
-    throw;
-  }
-  return state;
-}
-
-||||||| f3cb858 (Restore the tree of 0.2.0)
-struct LookupState {
-  size_t scan_count = 0;
-  std::optional<JoinTable> table;
-  std::optional<RowStream> unhashed_rows;  // Set while `table` is incomplete.
-
-  bool is_complete() const { return table && !unhashed_rows; }
-
-  void hash_rows(size_t max_row_count) {
-    while (unhashed_rows && max_row_count-- > 0) {
-      if (table->is_too_large()) {
-        table.reset();
-        unhashed_rows.reset();
-      } else if (unhashed_rows->advance()) {
-        table->add_row();
-      } else {
-        unhashed_rows.reset();
-      }
-    }
-  }
-};
-
-RowStream open_lookup_stream(const CachedLookup& lookup, const JoinTable& table,
-                             Execution& execution) {
-  std::string key;
-  for (Chain chain = table.find_rows(lookup.probes, execution, key); chain.has_rows();) {
-    table.restore_row(table.pop_row(chain), execution);
-    co_yield RowReady{};
-  }
-}
-
-// Counts one scan of `lookup`, and hashes its share of the rows.
-const LookupState& advance_lookup_state(const CachedLookup& lookup, Execution& execution) {
-  constexpr size_t kUncachedScanCount = 2;
-  constexpr size_t kUncachedLookupCount = 2048;
-  constexpr size_t kHashedRowsPerLookup = 4;
-  LookupState& state = execution.get_state(&lookup, [] { return LookupState(); });
-  if (state.scan_count++ == (lookup.index_lookup ? kUncachedLookupCount : kUncachedScanCount)) {
-    state.table.emplace(lookup.keys, lookup.saved_variables, execution);
-    state.unhashed_rows = lookup.input.open_stream(execution);
-  }
-  state.hash_rows(lookup.index_lookup ? kHashedRowsPerLookup : SIZE_MAX);
-  return state;
-}
-
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 // Returns the leader's table in a worker. Otherwise builds `own_table`.
 const JoinTable& prepare_table(const HashJoin& join, Execution& execution,
                                std::optional<JoinTable>& own_table, Partitioner& partitioner) {
@@ -149,10 +51,23 @@ class Probe {
   // Returns the candidates for the row that the left stream has just produced.
   Chain find_rows(const JoinTable& table) {
     if (!is_spilled_) {
-      has_key_ = evaluate_key(join_.left_keys, execution_, key_);
       has_match = false;
+      const std::optional<bool> has_key =
+          table.has_failed_key() ? std::nullopt
+                                 : try_evaluate_key(join_.left_keys, execution_, key_,
+                                                    !join_.unhashed_conditions.empty());
+      has_key_ = has_key.value_or(true);
+      if (!has_key.has_value()) {
+        key_.clear();
+        partitioner_.merge_partitions();
+      }
     }
-    return has_key_ ? table.find_rows(key_) : Chain();
+    return !has_key_ ? Chain() : is_unhashed() ? table.get_all_rows() : table.find_rows(key_);
+  }
+
+  // Returns what the candidates of find_rows must satisfy.
+  const Expressions& get_conditions() const {
+    return is_unhashed() ? join_.unhashed_conditions : join_.conditions;
   }
 
   // True if further matches cannot change the result.
@@ -189,6 +104,9 @@ class Probe {
   bool has_match = false;  // In any pass so far.
 
  private:
+  // True if a key has failed, so that the row must meet every right row.
+  bool is_unhashed() const { return key_.empty() && !join_.left_keys.empty(); }
+
   const HashJoin& join_;
   Partitioner& partitioner_;
   Execution& execution_;
@@ -231,31 +149,6 @@ RowStream HashJoin::open_stream(Execution& execution) const {
     co_return;
   }
   std::optional<JoinTable> own_table;
-<<<<<<< HEAD
-  const JoinTable& table = prepare_table(*this, execution, own_table);
-  std::vector<bool> is_matched(kind == JoinKind::kFull ? table.get_row_count() : 0);
-  std::string key;
-  for (; has_left_row; has_left_row = left_rows.advance()) {
-    bool has_match = false;
-    for (Chain chain = table.find_rows(left_keys, execution, key); chain.has_rows();) {
-      const size_t index = table.pop_row(chain);
-      table.restore_row(index, execution);
-      if (evaluate_conditions(chain.has_all_rows ? unhashed_conditions : conditions, execution)) {
-        has_match = true;
-        if (kind == JoinKind::kFull) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const JoinTable& table = prepare_table(*this, execution, own_table);
-  std::vector<bool> is_matched(kind == JoinKind::kFull ? table.get_row_count() : 0);
-  std::string key;
-  for (; has_left_row; has_left_row = left_rows.advance()) {
-    bool has_match = false;
-    for (Chain chain = table.find_rows(left_keys, execution, key); chain.has_rows();) {
-      const size_t index = table.pop_row(chain);
-      table.restore_row(index, execution);
-      if (evaluate_conditions(conditions, execution)) {
-        has_match = true;
-        if (kind == JoinKind::kFull) {
-=======
   Partitioner partitioner(execution);
   const JoinTable* table = &prepare_table(*this, execution, own_table, partitioner);
   Probe probe(*this, partitioner, execution);
@@ -266,17 +159,16 @@ RowStream HashJoin::open_stream(Execution& execution) const {
         const size_t index = table->pop_row(chain);
         if (output != Output::kPairs && preserves_right() && is_matched[index]) {
           // Without conditions, the rest of the chain has matched too.
-          chain = conditions.empty() ? Chain() : chain;
+          chain = probe.get_conditions().empty() ? Chain() : chain;
           runtime::yield_if_due();
           continue;
         }
         table->restore_row(index, execution);
-        if (!evaluate_conditions(conditions, execution)) {
+        if (!evaluate_conditions(probe.get_conditions(), execution)) {
           continue;
         }
         probe.has_match = true;
         if (preserves_right()) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
           is_matched[index] = true;
         }
         if (output == Output::kPairs) {
@@ -302,7 +194,7 @@ RowStream HashJoin::open_stream(Execution& execution) const {
         co_return;
       }
     } while (!partitioner.get_left_rows().has_rows() && !preserves_right());
-    table = &own_table.emplace(right_keys, right_variables, execution);
+    table = &own_table.emplace(right_keys, right_variables, execution, /*defers_key_errors=*/false);
     load_partition(partitioner, *own_table);
     left_rows = probe.open_spilled_stream();
     has_left_row = left_rows.advance();

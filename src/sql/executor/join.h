@@ -32,19 +32,15 @@ struct HashJoin {
   Expressions conditions;
   Variables left_variables;
   Variables right_variables;
-<<<<<<< HEAD
-  // Unless it is empty: the whole join condition. It replaces the keys where one of them raises a
-  // data exception, which an earlier operand of the condition may prevent.
-  Expressions unhashed_conditions;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   Output output = Output::kPairs;
 
   bool preserves_left() const { return kind == JoinKind::kLeft || kind == JoinKind::kFull; }
   bool preserves_right() const { return kind == JoinKind::kRight || kind == JoinKind::kFull; }
   // Keeps the result, apart from its order. Requires kInner or kLeft.
   void swap_sides();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  // Unless it is empty: the whole join condition. It replaces the keys where one of them raises a
+  // data exception, which an earlier operand of the condition may prevent.
+  Expressions unhashed_conditions;
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;
@@ -64,7 +60,8 @@ struct CachedLookup {
   Expressions keys;
   Variables saved_variables;
   Operator index_lookup;
-  bool defers_key_errors = false;  // See JoinTable.
+  // A data exception in `keys` or `probes` makes it produce all rows of `input`.
+  bool defers_key_errors = false;
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;

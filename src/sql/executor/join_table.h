@@ -5,6 +5,10 @@
 
 namespace walshift::sql {
 
+// Like evaluate_key, but with `defers_errors` returns nullopt for a data exception.
+std::optional<bool> try_evaluate_key(const Expressions& expressions, Execution& execution,
+                                     std::string& key, bool defers_errors);
+
 // The buffered side of a join. The rows of each key are linked in input order. The const methods
 // are thread-safe. The constructor's arguments must outlive it.
 class JoinTable {
@@ -20,11 +24,14 @@ class JoinTable {
     bool has_rows() const { return first_index != kNoRow; }
   };
 
-  // With `defers_key_errors`, a data exception in a key or a probe makes find_rows return all rows.
+  // With `defers_key_errors`, a data exception in a key only sets has_failed_key.
   JoinTable(const Expressions& keys, const Variables& variables, Execution& execution,
             bool defers_key_errors);
 
   size_t get_row_count() const { return rows_.size(); }
+
+  // If true, find_rows can miss rows, also those that pack_row has returned.
+  bool has_failed_key() const { return has_failed_key_; }
 
   // True if a table that only saves time should be abandoned.
   bool is_too_large() const;
@@ -45,6 +52,10 @@ class JoinTable {
     return chain != nullptr ? *chain : Chain();
   }
 
+  Chain get_all_rows() const {
+    return rows_.size() == 0 ? Chain() : Chain{0, rows_.size() - 1, /*has_all_rows=*/true};
+  }
+
   // Removes the first row from `chain`, and returns its index.
   size_t pop_row(Chain& chain) const {
     const size_t index = chain.first_index;
@@ -57,18 +68,11 @@ class JoinTable {
   void restore_row(size_t index, Execution& execution) const;
 
  private:
-<<<<<<< HEAD
-  // Like evaluate_key, but returns nullopt for a deferred error.
-  std::optional<bool> try_evaluate_key(const Expressions& expressions, Execution& execution,
-                                       std::string& key) const;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   size_t get_memory_size() const {
     return rows_.get_memory_size() + chains_.get_memory_size() + memory_.get_size();
   }
   void evaluate_row();
   void add_values(std::string_view key);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   const Expressions& keys_;
   const Variables& variables_;

@@ -33,7 +33,8 @@ void Partitioner::add_right_row(PackedRow row) {
 
 void Partitioner::add_unread_right_rows() {
   // Partitioning cannot divide the rows of one key, so they are not written again.
-  if (input_.right_rows.has_rows() && input_.min_right_hash == input_.max_right_hash) {
+  if (input_.right_rows.has_rows() &&
+      (is_merged_ || input_.min_right_hash == input_.max_right_hash)) {
     outputs_.push_back({.depth = input_.depth + 1,
                         .right_rows = std::exchange(input_.right_rows, {}),
                         .min_right_hash = input_.min_right_hash,
@@ -52,6 +53,24 @@ bool Partitioner::may_have_right_key(std::string_view key) {
   const uint64_t hash = compute_checksum(key);
   const Partition& output = select_output(hash);
   return hash >= output.min_right_hash && hash <= output.max_right_hash;
+}
+
+void Partitioner::merge_partitions() {
+  if (!has_spilled() || std::exchange(is_merged_, true)) {
+    return;
+  }
+  const auto move_rows = [&](SpillQueue& source, SpillQueue& target) {
+    while (source.has_rows()) {
+      runtime::yield_if_due();
+      target.add_row(source.read_row(), execution_);
+    }
+  };
+  Partition merged{.min_right_hash = 0, .max_right_hash = UINT64_MAX};
+  for (Partition& output : std::exchange(outputs_, {})) {
+    move_rows(output.left_rows, merged.left_rows);
+    move_rows(output.right_rows, merged.right_rows);
+  }
+  outputs_.push_back(std::move(merged));
 }
 
 bool Partitioner::start_next_pass() {

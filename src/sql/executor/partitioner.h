@@ -26,6 +26,10 @@ class Partitioner {
   // False if the current pass is known to have added no right row with `key`.
   bool may_have_right_key(std::string_view key);
 
+  // Makes one partition of the current pass's rows and of all later ones, so that each left row can
+  // meet every right row. Requires that the pass has added all its right rows.
+  void merge_partitions();
+
   // Ends the current pass. Returns false if no partition remains.
   bool start_next_pass();
 
@@ -46,6 +50,7 @@ class Partitioner {
 
   Execution& execution_;
   OperatorMemory memory_;  // For the blocks of outputs_.
+  bool is_merged_ = false;
   Partition input_;
   std::vector<Partition> outputs_;
   std::vector<Partition> pending_partitions_;

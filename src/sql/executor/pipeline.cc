@@ -59,16 +59,8 @@ bool NestedLoopJoin::extend_pipeline(Pipeline& pipeline) const {
 // Only the leader reads `right`.
 bool HashJoin::extend_pipeline(Pipeline& pipeline) const {
   pipeline.hash_joins.push_back(this);
-<<<<<<< HEAD
-  return kind != JoinKind::kFull && are_parallel_safe(left_keys) && are_parallel_safe(conditions) &&
-         are_parallel_safe(unhashed_conditions) && left.extend_pipeline(pipeline);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  return kind != JoinKind::kFull && are_parallel_safe(left_keys) && are_parallel_safe(conditions) &&
-         left.extend_pipeline(pipeline);
-=======
   return !preserves_right() && are_parallel_safe(left_keys) && are_parallel_safe(conditions) &&
-         left.extend_pipeline(pipeline);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+         are_parallel_safe(unhashed_conditions) && left.extend_pipeline(pipeline);
 }
 
 // `probes` are among the expressions of `index_lookup`.

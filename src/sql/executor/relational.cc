@@ -1,12 +1,8 @@
 #include "sql/executor/relational.h"
 
 #include "runtime/task.h"
-<<<<<<< HEAD
 #include "sql/executor/computed_key.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "sql/executor/deferred_values.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "sql/executor/evaluator.h"
 #include "sql/executor/key_filter.h"
 #include "sql/executor/parallel_scan.h"
@@ -29,34 +25,7 @@ std::optional<int64_t> evaluate_row_count(const std::optional<Expression>& expre
   return count.get_integer();
 }
 
-<<<<<<< HEAD
-// Returns false if `condition` fails because of the values that it reads.
-bool rejects_row(const Expression& condition, Execution& execution) {
-  constexpr std::string_view kIgnoredClasses[] = {"0A", "21", "22", "3D", "3F", "42", "53", "54"};
-  try {
-    return !evaluate_expression(condition, execution).is_true();
-  } catch (const Error& error) {
-    if (std::ranges::count(kIgnoredClasses, error.get_state().substr(0, 2)) == 0) {
-      throw;
-    }
-    return false;
-  }
-}
-
-RowStream open_union_stream(const SetOperation& operation, Execution& execution) {
-  const FromItem& item = *operation.item;
-  const std::vector<KeyColumn> columns = list_output_columns(*item.query, item.variables);
-  KeySet seen_keys(execution);
-  std::string key;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-RowStream open_union_stream(const SetOperation& operation, Execution& execution) {
-  const FromItem& item = *operation.item;
-  const std::vector<KeyColumn> columns = list_output_columns(*item.query, item.variables);
-  KeySet seen_keys(execution);
-  std::string key;
-=======
 RowStream open_concatenated_stream(const SetOperation& operation, Execution& execution) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const Operator* input : {&operation.left, &operation.right}) {
     for (RowStream rows = input->open_stream(execution); rows.advance();) {
       co_yield RowReady{};
@@ -193,36 +162,6 @@ RowStream Filter::open_stream(Execution& execution) const {
     if (evaluate_conditions(conditions, execution)) {
       co_yield RowReady{};
     }
-  }
-}
-
-RowStream CachedFilter::open_stream(Execution& execution) const {
-  for (RowStream rows = filter.input.open_stream(execution); rows.advance();) {
-    bool is_match = true;
-    for (size_t i = 0; is_match && i < result_variables.size(); ++i) {
-      const std::optional<VariableIndex> variable = result_variables[i];
-      types::Value uncached;
-      types::Value& result = variable ? execution.get_variable(*variable) : uncached;
-      if (result.is_null()) {
-        result = types::Value::from_bool(
-            evaluate_expression(*filter.conditions[i], execution).is_true());
-      }
-      is_match = result.is_true();
-    }
-    if (is_match) {
-      co_yield RowReady{};
-    }
-  }
-}
-
-RowStream Prefilter::open_stream(Execution& execution) const {
-  if (std::ranges::any_of(conditions, [&](const Expression* condition) {
-        return rejects_row(*condition, execution);
-      })) {
-    co_return;
-  }
-  for (RowStream rows = input.open_stream(execution); rows.advance();) {
-    co_yield RowReady{};
   }
 }
 

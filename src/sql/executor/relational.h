@@ -31,28 +31,6 @@ struct Filter {
   bool extend_pipeline(Pipeline& pipeline) const;
 };
 
-// A Filter that stores the result of conditions[i] in result_variables[i], if that is set, and
-// reuses it until an earlier operator makes the variable NULL.
-struct CachedFilter {
-  Filter filter;
-  std::vector<std::optional<VariableIndex>> result_variables;
-
-  RowStream open_stream(Execution& execution) const;
-  void describe_step(Explainer& explainer, PlanNode& node) const {
-    filter.describe_step(explainer, node);
-  }
-};
-
-// Does not start `input` if one of `conditions` rejects the current outer row. A later operator
-// evaluates them again, so their errors are ignored here, where they could reveal a hidden row.
-struct Prefilter {
-  Operator input;
-  Expressions conditions;
-
-  RowStream open_stream(Execution& execution) const;
-  void describe_step(Explainer& explainer, PlanNode& node) const;
-};
-
 // Stores expressions[i] in outputs[i].
 struct Project {
   Operator input;

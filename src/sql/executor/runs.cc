@@ -1,5 +1,6 @@
 #include "sql/executor/runs.h"
 
+#include "sql/executor/computed_key.h"
 #include "sql/executor/evaluator.h"
 #include "types/key_codec.h"
 
@@ -23,7 +24,7 @@ RunCursor*& get_cursor(const RunSource& source, Execution& execution) {
 const std::string& encode_run_key(const RunSource& source, Execution& execution, std::string& key) {
   key.clear();
   for (const Expression* expression : source.keys) {
-    types::append_key(key, evaluate_expression(*expression, execution), expression->type.oid);
+    append_computed_key(key, evaluate_expression(*expression, execution), expression->type.oid);
   }
   return key;
 }

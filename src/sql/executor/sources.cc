@@ -106,14 +106,10 @@ RowStream StoredScan::open_stream(Execution& execution) const {
 }
 
 RowStream StoredScanScope::open_stream(Execution& execution) const {
-  const auto discard_rows_if = [&](bool is_due) {
-    for (size_t i = 0; is_due && i < items.size(); ++i) {
-      execution.discard_state(items[i]);
-    }
-  };
-  discard_rows_if(!is_per_row);
+  for (const FromItem* item : items) {
+    execution.discard_state(item);
+  }
   for (RowStream rows = input.open_stream(execution); rows.advance();) {
-    discard_rows_if(is_per_row);
     co_yield RowReady{};
   }
 }

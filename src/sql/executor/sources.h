@@ -48,12 +48,10 @@ struct StoredScan {
   void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
-// Discards the rows of the StoredScan of each of `items`: when `input` starts, or if `is_per_row`,
-// with each row of `input`.
+// Discards the rows of the StoredScan of each of `items` when `input` starts.
 struct StoredScanScope {
   Operator input;
   std::vector<const FromItem*> items;
-  bool is_per_row = false;
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;

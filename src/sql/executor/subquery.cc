@@ -1,7 +1,5 @@
 #include "sql/executor/subquery.h"
 
-#include <exception>
-
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/key_set.h"
@@ -66,24 +64,12 @@ struct Spool {
   // For a recursive WITH query: the rows of the previous iteration.
   size_t working_begin = 0;
   size_t working_end = 0;
-  std::exception_ptr error;  // It has ended `source`, but a Prefilter may have ignored it.
 
   // Returns whether row `index` exists. Readers proceed in order, so index <= rows.size().
   bool fill_row(size_t index, VariableRange source_outputs, Execution& execution) {
     runtime::yield_if_due();
-    if (index < rows.size()) {
-      return true;
-    }
-    if (error) {
-      std::rethrow_exception(error);
-    }
-    try {
-      if (source.advance()) {
-        rows.add_row(execution.get_variables(source_outputs));
-      }
-    } catch (const Error&) {
-      error = std::current_exception();
-      throw;
+    if (index == rows.size() && source.advance()) {
+      rows.add_row(execution.get_variables(source_outputs));
     }
     return index < rows.size();
   }

@@ -70,14 +70,8 @@ struct Partition {
 // Computes one window call for the rows of one partition, in order.
 class PartitionEvaluator {
  public:
-<<<<<<< HEAD
-  PartitionEvaluator(const Window& window, const WindowCall& call, const Partition& partition,
+  PartitionEvaluator(const Window& window, const WindowCall& call, Partition& partition,
                      Execution& execution)
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  PartitionEvaluator(const Window& window, const Partition& partition, Execution& execution)
-=======
-  PartitionEvaluator(const Window& window, Partition& partition, Execution& execution)
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       : window_(window),
         call_(call),
         rows_(partition.rows),
@@ -185,55 +179,25 @@ class PartitionEvaluator {
   }
 
   Value aggregate_rows(int64_t begin, int64_t end) {
-<<<<<<< HEAD
-    if (!accumulator_ || begin != aggregated_begin_) {
-      accumulator_ = call_.call.function->make_accumulator();
-      accumulator_memory_.release_all();
-      aggregated_begin_ = aggregated_end_ = begin;
-    } else if (end == aggregated_end_) {
-      return aggregate_result_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    if (!accumulator_ || begin != aggregated_begin_) {
-      accumulator_ = call_.call.function->make_accumulator();
-      aggregated_begin_ = aggregated_end_ = begin;
-    } else if (end == aggregated_end_) {
-      return aggregate_result_;
-=======
     if (!aggregator_) {
-      aggregator_.emplace(*call_.call.function, can_aggregate_in_parts(call_),
-                          [this](Accumulator& target, int64_t index) { add_row(target, index); });
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+      aggregator_.emplace(
+          *call_.call.function, can_aggregate_in_parts(call_),
+          [this](Accumulator& target, int64_t index) { return add_row(target, index); },
+          execution_);
     }
-<<<<<<< HEAD
-    for (; aggregated_end_ < end; ++aggregated_end_) {
-      load_row(aggregated_end_);
-      if (evaluate_condition(call_.filter, execution_)) {
-        if (const CallArguments arguments(call_.call, execution_); !arguments.skips_call()) {
-          if (accumulator_->retains_rows()) {
-            accumulator_memory_.add_row(arguments.get_values());
-          }
-          accumulator_->add_row(arguments.get_call());
-          accumulator_memory_.add_bytes(accumulator_->take_size_increase());
-        }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    for (; aggregated_end_ < end; ++aggregated_end_) {
-      load_row(aggregated_end_);
-      if (evaluate_condition(call_.filter, execution_)) {
-        if (const CallArguments arguments(call_.call, execution_); !arguments.skips_call()) {
-          accumulator_->add_row(arguments.get_call());
-        }
-=======
     return aggregator_->aggregate_rows(begin, end);
   }
 
-  void add_row(Accumulator& accumulator, int64_t index) {
+  // Returns the size of the values that `accumulator` retains.
+  size_t add_row(Accumulator& accumulator, int64_t index) {
     load_row(index);
     if (evaluate_condition(call_.filter, execution_)) {
       if (const CallArguments arguments(call_.call, execution_); !arguments.skips_call()) {
         accumulator.add_row(arguments.get_call());
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+        return accumulator.retains_rows() ? estimate_row_size(arguments.get_values()) : 0;
       }
     }
+    return 0;
   }
 
   const Window& window_;
@@ -247,21 +211,8 @@ class PartitionEvaluator {
   int64_t peer_begin_ = 0;
   int64_t peer_end_ = 0;
   int64_t peer_group_count_ = 0;
-<<<<<<< HEAD
-  OperatorMemory accumulator_memory_{execution_, "a window aggregate"};
-  std::unique_ptr<Accumulator> accumulator_;
-  int64_t aggregated_begin_ = 0;
-  int64_t aggregated_end_ = 0;
-  Value aggregate_result_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::unique_ptr<Accumulator> accumulator_;
-  int64_t aggregated_begin_ = 0;
-  int64_t aggregated_end_ = 0;
-  Value aggregate_result_;
-=======
   Value bucket_count_;
   std::optional<FrameAggregator> aggregator_;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace

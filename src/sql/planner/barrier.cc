@@ -32,16 +32,6 @@ class BarrierAnalyzer {
  private:
   void add_item(const FromItem& item, bool is_nullable) {
     columns_.merge(make_variable_set(item.variables));
-<<<<<<< HEAD
-    if (item.condition && !item.children.empty()) {
-      std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(conditions_));
-    }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    if (item.condition) {
-      std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(conditions_));
-    }
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     for (size_t i = 0; i < item.children.size(); ++i) {
       add_item(item.children[i], is_nullable || item.is_nullable_child(i));
     }
@@ -115,28 +105,19 @@ BarrierConjuncts split_at_barrier(const FromItem& barrier, Conjuncts conjuncts) 
   BarrierAnalyzer analyzer(barrier);
   BarrierConjuncts result;
   for (Conjunct& conjunct : conjuncts) {
-<<<<<<< HEAD
-    const auto parts = analyzer.analyze_condition(*conjunct.expression);
-    // A filter can skip a fallible part, as in `$1 = 0 OR a = 1 / $1`. An index lookup never does.
-    if (!parts || ((!parts->fallible_operands.empty() || !parts->fallible_subqueries.empty() ||
-                    allocates_value(*conjunct.expression)) &&
-                   absl::c_linear_search(choice.remaining_conditions, conjunct.expression))) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    const auto parts = analyzer.analyze_condition(*conjunct.expression);
-    // A filter can skip a fallible part, as in `$1 = 0 OR a = 1 / $1`. An index lookup never does.
-    if (!parts || (!(parts->fallible_operands.empty() && parts->fallible_subqueries.empty()) &&
-                   absl::c_linear_search(choice.remaining_conditions, conjunct.expression))) {
-=======
     runtime::yield_if_due();
     auto parts = analyzer.analyze_condition(*conjunct.expression);
     if (parts && !can_evaluate_early(*conjunct.expression, *parts)) {
       parts.reset();
+    } else if (parts && allocates_value(*conjunct.expression)) {
+      // A filter could get 53200 on a hidden row. An index range reads only the stored keys.
+      result.outside.push_back(conjunct);
+      result.outside.back().is_redundant = conjunct.is_optional = true;
     } else if (!parts && (parts = analyzer.analyze_range(*conjunct.expression))) {
       result.outside.push_back(conjunct);
       result.outside.back().is_redundant = conjunct.is_optional = true;
     }
     if (!parts) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       result.outside.push_back(std::move(conjunct));
       continue;
     }

@@ -52,7 +52,6 @@ void append_operands(Expressions& operands, const Expression& condition, Express
   }
 }
 
-<<<<<<< HEAD
 bool is_literal(const Expression& expression) {
   return expression.kind == ExpressionKind::kConstant ||
          expression.kind == ExpressionKind::kParameter;
@@ -76,25 +75,6 @@ bool can_guard(const Conjunct& conjunct) {
   return is_guard_operand(is_match ? condition.arguments[0] : condition);
 }
 
-// Approximates PostgreSQL's cost, in which a correlated subquery outweighs any usual expression.
-size_t count_calls(const Expression& condition) {
-  constexpr size_t kSubqueryCallCount = 100;
-  size_t count = 0;
-  visit_nodes(condition, [&](const Expression& node) {
-    if (node.query) {
-      const Usage usage(*node.query);
-      count += usage.is_correlated() || usage.is_volatile ? kSubqueryCallCount : 0;
-    } else if (node.kind == ExpressionKind::kCast && !is_foldable(node)) {
-      const bool is_from_string = types::is_string_type(node.arguments[0].type.oid);
-      // A cast to or from a string calls an output and an input function.
-      count += is_from_string != types::is_string_type(node.type.oid) ? 2 : !is_from_string;
-    } else if (node.function != nullptr) {
-      count += !is_foldable(node);
-    }
-  });
-  return count;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 std::optional<Comparison> match_operator(const Expression& expression,
                                          const VariableSet& inner_variables,
                                          std::span<const ComparisonOperator> operators) {
@@ -117,7 +97,6 @@ std::optional<Comparison> match_operator(const Expression& expression,
   }
   return is_left_inner ? Comparison{&left, match->kind, &right}
                        : Comparison{&right, match->commuted_kind, &left};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 }  // namespace
@@ -134,7 +113,17 @@ Expressions split_conjunction(const Expression& condition) {
   return operands;
 }
 
-<<<<<<< HEAD
+Expressions split_disjunction(const Expression& condition) {
+  Expressions operands;
+  append_operands(operands, condition, ExpressionKind::kOr);
+  return operands;
+}
+
+Conjunct make_conjunct(const Expression& condition) {
+  Usage usage(condition);
+  return {&condition, std::move(usage.read_variables), usage.is_volatile};
+}
+
 void append_condition(std::optional<Expression>& clause, Expression condition) {
   if (!clause || clause->kind != ExpressionKind::kAnd) {
     Expression conjunction{ExpressionKind::kAnd, types::kBool};
@@ -148,26 +137,8 @@ void append_condition(std::optional<Expression>& clause, Expression condition) {
 
 void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition) {
   for (const Expression* operand : condition ? split_conjunction(*condition) : Expressions()) {
-    Usage usage(*operand);
-    conjuncts.push_back({operand, std::move(usage.read_variables), usage.is_volatile});
+    conjuncts.push_back(make_conjunct(*operand));
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition) {
-  for (const Expression* operand : condition ? split_conjunction(*condition) : Expressions()) {
-    Usage usage(*operand);
-    conjuncts.push_back({operand, std::move(usage.read_variables), usage.is_volatile});
-  }
-=======
-Expressions split_disjunction(const Expression& condition) {
-  Expressions operands;
-  append_operands(operands, condition, ExpressionKind::kOr);
-  return operands;
-}
-
-Conjunct make_conjunct(const Expression& condition) {
-  Usage usage(condition);
-  return {&condition, std::move(usage.read_variables), usage.is_volatile};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 Expressions list_expressions(const Conjuncts& conjuncts) {
@@ -191,51 +162,10 @@ Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& va
   return independent;
 }
 
-Conjuncts merge_conjuncts(Conjuncts on_conjuncts, Conjuncts where_conjuncts) {
-  // For each conjunct of WHERE, the lowest cost among it and the later ones that can fail.
-  std::vector<size_t> min_call_counts(where_conjuncts.size() + 1, SIZE_MAX);
-  for (size_t i = on_conjuncts.empty() ? 0 : where_conjuncts.size(); i-- > 0;) {
-    const Conjunct& conjunct = where_conjuncts[i];
-    min_call_counts[i] = std::min(
-        min_call_counts[i + 1], can_guard(conjunct) ? SIZE_MAX : count_calls(*conjunct.expression));
-  }
-  Conjuncts merged;
-  size_t index = 0;
-  for (Conjunct& conjunct : on_conjuncts) {
-    for (const size_t count = count_calls(*conjunct.expression); min_call_counts[index] < count;) {
-      merged.push_back(std::move(where_conjuncts[index++]));
-    }
-    merged.push_back(std::move(conjunct));
-  }
-  while (index < where_conjuncts.size()) {
-    merged.push_back(std::move(where_conjuncts[index++]));
-  }
-  return merged;
-}
-
 void order_conjuncts(Conjuncts& conjuncts) {
-  if (conjuncts.size() < 2) {
-    return;
-  }
-  // Each volatile conjunct ends a run, within which the guards come first.
-  std::vector<Conjuncts> runs(1);
-  std::vector<size_t> max_call_counts;  // For each ended run, of it and of the earlier ones.
-  for (Conjunct& conjunct : std::exchange(conjuncts, {})) {
-    if (conjunct.is_volatile) {
-      max_call_counts.push_back(std::max(count_calls(*conjunct.expression),
-                                         max_call_counts.empty() ? 0 : max_call_counts.back()));
-      runs.back().push_back(std::move(conjunct));
-      runs.emplace_back();
-    } else {
-      const auto costlier =
-          std::ranges::upper_bound(max_call_counts, count_calls(*conjunct.expression));
-      runs[costlier - max_call_counts.begin()].push_back(std::move(conjunct));
-    }
-  }
-  for (Conjuncts& run : runs) {
-    move_matches_first(run, std::not_fn(&Conjunct::is_volatile));
-    move_matches_first(run, can_guard);
-    std::ranges::move(run, std::back_inserter(conjuncts));
+  if (conjuncts.size() > 1) {
+    move_matches_first(conjuncts, can_guard);
+    move_matches_first(conjuncts, std::not_fn(&Conjunct::is_volatile));
   }
 }
 

@@ -15,15 +15,10 @@ struct Conjunct {
   const Expression* expression;
   VariableSet read_variables;
   bool is_volatile;
-<<<<<<< HEAD
-  std::optional<VariableIndex> result_variable;  // See CachedFilter.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
   // A later step applies the condition. It may narrow an index range, but no filter may evaluate
   // it.
   bool is_optional = false;
   bool is_redundant = false;  // Other conditions account for its selectivity.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   bool reads_any(const VariableSet& variables) const {
     return have_common_variable(read_variables, variables);
@@ -35,16 +30,11 @@ using Conjuncts = std::vector<Conjunct>;
 bool is_foldable(const Expression& expression);
 
 Expressions split_conjunction(const Expression& condition);
-<<<<<<< HEAD
-void append_condition(std::optional<Expression>& clause, Expression condition);
-void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
-=======
 Expressions split_disjunction(const Expression& condition);
 Conjunct make_conjunct(const Expression& condition);
+void append_condition(std::optional<Expression>& clause, Expression condition);
+void append_conjuncts(Conjuncts& conjuncts, const std::optional<Expression>& condition);
 // Omits the optional ones.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 Expressions list_expressions(const Conjuncts& conjuncts);
 
 // Removes and returns the conjuncts that can be evaluated before `variables` are set. A
@@ -62,12 +52,8 @@ void move_matches_first(std::vector<Element>& elements, const auto& is_match) {
   std::ranges::move(others, std::back_inserter(elements));
 }
 
-// Keeps the order within each clause. As in PostgreSQL, ON comes first unless WHERE has fewer
-// calls.
-Conjuncts merge_conjuncts(Conjuncts on_conjuncts, Conjuncts where_conjuncts);
-
-// Puts the conjuncts that cannot fail first, so that they guard the others. A volatile conjunct
-// never moves forward, and as in PostgreSQL, only those with fewer calls move before it.
+// Puts the conjuncts that cannot fail first, so that they guard the others, and the volatile ones
+// last. Keeps the order within each class.
 void order_conjuncts(Conjuncts& conjuncts);
 
 enum class ComparisonKind { kEqual, kLess, kLessOrEqual, kGreater, kGreaterOrEqual };

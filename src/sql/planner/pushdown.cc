@@ -6,12 +6,7 @@
 #include "sql/functions/function.h"
 #include "sql/planner/conditions.h"
 #include "sql/planner/infallible.h"
-<<<<<<< HEAD
-#include "sql/planner/semi_joins.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "sql/planner/lock_planner.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::sql {
 namespace {
@@ -92,9 +87,8 @@ bool substitute_variables(Expression& condition, const Definitions& definitions)
 
 // What happens to rows between the step that gets a condition and the step that it came from.
 struct SkippedSteps {
-  bool compares_rows = false;   // Grouping, DISTINCT or a window partition.
-  bool removes_rows = false;    // A condition that can fail must not see the removed values.
-  bool ignores_errors = false;  // Unless it is for a Prefilter.
+  bool compares_rows = false;  // Grouping, DISTINCT or a window partition.
+  bool removes_rows = false;   // A condition that can fail must not see the removed values.
 };
 
 // Returns those `conditions` that can be evaluated where `definitions` can.
@@ -106,8 +100,7 @@ Conditions translate_conditions(const Expressions& conditions, const Definitions
     runtime::yield_if_due();
     if (can_copy(*condition) && (!steps.compares_rows || respects_equality(*condition))) {
       Expression copy = *condition;
-      if (substitute_variables(copy, definitions) &&
-          (!steps.removes_rows || steps.ignores_errors || is_infallible(copy)) &&
+      if (substitute_variables(copy, definitions) && (!steps.removes_rows || is_infallible(copy)) &&
           (node_count += count_nodes(copy)) <= kMaxCopiedNodeCount) {
         result.push_back(std::move(copy));
         continue;
@@ -159,26 +152,10 @@ bool can_filter_early(const Query& query, size_t index) {
          std::ranges::none_of(query.row_functions, is_read);
 }
 
-<<<<<<< HEAD
-// Returns those `conditions` on the result of `query` that can precede its select list.
-Conditions translate_outputs(const Expressions& conditions, const Query& query,
-                             VariableRange variables, SkippedSteps steps) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-// `conditions` read the result of `query` from `variables`.
-void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
-                     SkippedSteps steps) {
-  bool locks_rows = false;
-  visit_leaf_items(query.from ? &*query.from : nullptr,
-                   [&](const FromItem& item, bool) { locks_rows |= item.locks_rows; });
-  if (query.limit || query.offset || locks_rows) {
-    return;
-  }
-=======
 // Returns the outputs of `query`, stored in `variables`, by which its input can be filtered.
 Definitions list_early_outputs(const Query& query, VariableRange variables) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   Definitions outputs;
-  if (query.limit || query.offset || (query.from && has_row_locks(*query.from))) {
+  if (query.limit || query.offset) {
     return outputs;
   }
   for (uint32_t i = 0; i < variables.count; ++i) {
@@ -192,22 +169,12 @@ Definitions list_early_outputs(const Query& query, VariableRange variables) {
 // `conditions` read the result of `query` from `variables`.
 void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
                      SkippedSteps steps) {
-  const Definitions outputs = list_early_outputs(query, variables);
   steps.compares_rows |= !query.distinct_outputs.empty() || !query.windows.empty();
   steps.removes_rows |= !query.row_functions.empty();
-  return translate_conditions(conditions, outputs, steps);
-}
-
-// `conditions` read the result of `query` from `variables`.
-void push_into_query(Query& query, VariableRange variables, const Expressions& conditions,
-                     SkippedSteps steps) {
-  if (query.limit || query.offset) {
-    return;
-  }
-  Conditions translated = translate_outputs(conditions, query, variables, steps);
+  Conditions translated =
+      translate_conditions(conditions, list_early_outputs(query, variables), steps);
   if (query.is_grouped) {
     push_below_grouping(query, list_pointers(translated), query.having.has_value());
-
   } else {
     add_input_conditions(query, std::move(translated));
   }
@@ -274,7 +241,7 @@ void move_guards_first(Expression* condition) {
 }
 
 // Returns the equalities that `conditions` imply for the scan join.children[`index`], if they can
-// prevent an error or a volatile call. Other plans need none, since the join removes those rows.
+// prevent an error. Other plans need none, since the join removes those rows.
 Conditions derive_guards(const FromItem& join, size_t index, const Expressions& conditions) {
   const FromItem& scan = join.children[index];
   if (join.kind != FromKind::kJoin || scan.kind == FromKind::kJoin ||
@@ -289,8 +256,7 @@ Conditions derive_guards(const FromItem& join, size_t index, const Expressions& 
     return !is_infallible(*condition) &&
            !Usage(*condition).is_correlated(make_variable_set(scan.variables));
   };
-  if (guards.empty() || std::ranges::any_of(conditions, can_fail_in_scan) ||
-      has_volatile_lateral_item(join)) {
+  if (guards.empty() || std::ranges::any_of(conditions, can_fail_in_scan)) {
     return guards;
   }
   return {};
@@ -311,21 +277,12 @@ void push_into_item(FromItem& item, Expressions conditions) {
                       {is_set_operation && !(is_union && item.keeps_duplicates), !is_union});
     }
   }
-<<<<<<< HEAD
   if (item.kind == FromKind::kBarrier) {
     // A subquery evaluates a fallible condition after its own, and any other one among them.
     const bool accepts_fallible = !item.condition && item.children[0].query;
     std::erase_if(conditions, [&](const Expression* each) {
       return is_infallible(*each) ? allocates_value(*each) : !accepts_fallible;
     });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (item.kind == FromKind::kBarrier && (item.condition || !item.children[0].query)) {
-    std::erase_if(conditions, [](const Expression* each) { return !is_infallible(*each); });
-=======
-  if (item.kind == FromKind::kBarrier && (item.condition || !item.children[0].query)) {
-    std::erase_if(conditions,
-                  [](const Expression* condition) { return !is_infallible(*condition); });
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
   Conditions guards;
   for (size_t i = 0; i < item.children.size(); ++i) {
@@ -347,110 +304,14 @@ void push_into_item(FromItem& item, Expressions conditions) {
   }
 }
 
-// Sets the condition of the volatile items and lateral functions of one FROM clause, and of its
-// volatile subqueries.
-class PrefilterBuilder {
- public:
-  // The rows of `item` that fail a condition have no effect on the result. The planner applies the
-  // `early` ones before any call, and the `late` ones only after this FROM clause or view.
-  void add_item(FromItem& item, Expressions early, Expressions late) {
-    runtime::yield_if_due();
-    if (item.children.empty()) {
-      add_leaf(item, std::move(early), late);
-      return;
-    }
-    if (item.kind == FromKind::kBarrier) {
-      std::ranges::copy(std::exchange(early, {}), std::back_inserter(late));
-    }
-    Conditions projected;
-    if (item.join_kind == JoinKind::kInner) {
-      if (item.condition) {
-        std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(early));
-      }
-      // The computed columns of a view.
-      if (const FromItem& last = item.children.back();
-          item.kind == FromKind::kJoin && last.kind == FromKind::kSubquery && !last.query->from &&
-          is_simple_query(*last.query)) {
-        Expressions conditions = early;
-        std::ranges::copy(late, std::back_inserter(conditions));
-        projected =
-            translate_outputs(conditions, *last.query, last.variables, {.ignores_errors = true});
-        std::ranges::copy(list_pointers(projected), std::back_inserter(late));
-      }
-    }
-    for (size_t i = 0; i < item.children.size() && item.join_kind != JoinKind::kFull; ++i) {
-      VariableSet nullable_variables;
-      if (item.is_nullable_child(i)) {
-        collect_variables(item.children[i], nullable_variables);
-      }
-      const auto select_conditions = [&](Expressions conditions) {
-        std::erase_if(conditions, [&](const Expression* each) {
-          return Usage(*each).reads_any(nullable_variables);
-        });
-        return conditions;
-      };
-      add_item(item.children[i], select_conditions(early), select_conditions(late));
-    }
-  }
-
- private:
-  void add_leaf(FromItem& item, Expressions early, const Expressions& late) {
-    const Usage usage(item);
-    VariableSet source_variables;
-    for (const VariableSet& variables : leaf_variables_) {
-      if (usage.reads_any(variables)) {
-        source_variables.insert(variables.begin(), variables.end());
-      }
-    }
-    leaf_variables_.push_back(make_variable_set(item.variables));
-    const bool is_lateral_function = item.kind == FromKind::kFunction && !source_variables.empty();
-    if (!(usage.is_volatile || is_lateral_function) || item.common_table != nullptr) {
-      return;
-    }
-    for (const Expression* condition : late) {
-      if (const Usage condition_usage(*condition);
-          !condition_usage.is_volatile && condition_usage.row_locked_tables.empty() &&
-          (usage.is_volatile || condition_usage.subqueries.empty()) &&
-          condition_usage.expression_size <= kMaxCopiedNodeCount * sizeof(Expression) &&
-          !condition_usage.is_correlated(source_variables)) {
-        append_condition(item.condition, *condition);
-      }
-    }
-    std::ranges::copy(late, std::back_inserter(early));
-    if (item.kind != FromKind::kSubquery && !is_union_all(item)) {
-      return;
-    }
-    for (Query* query : list_item_queries(item)) {
-      if (query->from && !query->is_grouped && !query->limit && !query->offset &&
-          usage.row_locked_tables.empty() && !early.empty()) {
-        const Conditions translated =
-            translate_outputs(early, *query, item.variables, {.ignores_errors = true});
-        PrefilterBuilder().add_item(*query->from, {}, list_pointers(translated));
-      }
-    }
-  }
-
-  std::vector<VariableSet> leaf_variables_;
-};
-
 }  // namespace
 
-<<<<<<< HEAD
 bool has_identical_equal_values(Oid type) {
   using namespace types;
   return !is_float_type(type) && !is_array_type(type) && type != kNumeric && type != kInterval &&
          type != kBpchar && type != kJsonb && type != kRecord;
 }
 
-void add_prefilters(const QueryLevel& level) {
-  if (level.from != nullptr) {
-    const bool has_late_filter = level.query != nullptr && level.query->late_filter;
-    PrefilterBuilder().add_item(
-        *level.from, level.where != nullptr ? split_conjunction(*level.where) : Expressions(),
-        has_late_filter ? split_conjunction(*level.query->late_filter) : Expressions());
-  }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 std::optional<Expression> translate_to_input(const Expression& condition, const FromItem& item,
                                              const Query& query, size_t max_node_count) {
   const bool compares_rows = query.is_grouped || !query.distinct_outputs.empty() ||
@@ -461,8 +322,9 @@ std::optional<Expression> translate_to_input(const Expression& condition, const 
   const auto hides_results = [&](const Expression& node) {
     return node.query && Usage(*node.query).reads_any(results);
   };
-  if (!query.from || count_nodes(condition) > max_node_count || Usage(condition).is_volatile ||
-      contains_node(condition, hides_results) || (compares_rows && !respects_equality(condition))) {
+  if (!query.from || has_row_locks(*query.from) || count_nodes(condition) > max_node_count ||
+      Usage(condition).is_volatile || contains_node(condition, hides_results) ||
+      (compares_rows && !respects_equality(condition))) {
     return std::nullopt;
   }
   const Definitions outputs = list_early_outputs(query, item.variables);
@@ -488,7 +350,6 @@ std::optional<Expression> translate_to_input(const Expression& condition, const 
     }
   });
   return is_complete ? std::optional(std::move(copy)) : std::nullopt;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void push_down_conditions(const QueryLevel& level) {

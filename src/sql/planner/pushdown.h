@@ -11,18 +11,10 @@ bool has_identical_equal_values(Oid type);
 // grouping and into the subqueries of `level`, where it can remove the same rows earlier.
 void push_down_conditions(const QueryLevel& level);
 
-<<<<<<< HEAD
-// Copies the conditions of `level` that must follow a view or subquery to the volatile items and
-// lateral functions in it, so that they prevent calls whose rows they would discard. See
-// FromItem::condition.
-void add_prefilters(const QueryLevel& level);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 // `condition` reads the result of `item`, which `query` computes alone or as an operand. Returns a
 // condition on that query's FROM clause that only rows without an effect on the filtered result
 // fail. It keeps the variables of other items, and can fail on rows that `condition` never sees.
 std::optional<Expression> translate_to_input(const Expression& condition, const FromItem& item,
                                              const Query& query, size_t max_node_count);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 }  // namespace walshift::sql

@@ -5,21 +5,11 @@
 #include "runtime/task.h"
 #include "sql/binder/equality.h"
 #include "sql/binder/expression_builder.h"
-<<<<<<< HEAD
-#include "sql/functions/function.h"
-#include "sql/planner/access_path.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "sql/binder/statement_body.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+#include "sql/functions/function.h"
 #include "sql/planner/infallible.h"
-<<<<<<< HEAD
-#include "sql/planner/join_prefilter.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "sql/planner/normalization.h"
 #include "sql/planner/outer_joins.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "sql/planner/pushdown.h"
 #include "sql/planner/query_copy.h"
 #include "sql/planner/semi_joins.h"
@@ -35,8 +25,6 @@ constexpr size_t kMaxCopiedNodeCount = 1024;
 constexpr size_t kMaxInlinedChainLength = 32;
 // Bounds the copies of NOT MATERIALIZED queries, which a chain of them doubles at each step.
 constexpr size_t kMaxCopiedQuerySize = size_t{256} << 10;
-// Bounds the joins that a statement gains from the computed outputs of one merged subquery.
-constexpr ptrdiff_t kMaxProjectionCount = 32;
 
 using ReadCounts = absl::flat_hash_map<VariableIndex, size_t>;
 
@@ -44,10 +32,6 @@ ReadCounts count_reads(const QueryLevel& level) {
   ReadCounts counts;
   visit_variables(level, [&](const Expression& variable) { ++counts[variable.index]; });
   return counts;
-}
-
-bool has_side_effects(const Usage& usage) {
-  return usage.is_volatile || !usage.row_locked_tables.empty();
 }
 
 // Later passes can remove every expression in which a subquery reads an outer row.
@@ -70,7 +54,7 @@ void record_lateral_references(const QueryLevel& level,
 
 bool can_inline(const CommonTable& table) {
   const Usage usage(table);
-  return !table.recursive_query && !table.is_materialized && !has_side_effects(usage) &&
+  return !table.recursive_query && !table.is_materialized && !usage.has_side_effects() &&
          usage.common_tables.size() <= kMaxInlinedChainLength;
 }
 
@@ -152,7 +136,7 @@ bool can_postpone(Expression& output, size_t read_count) {
   });
   const Usage usage(output);
   return node_count <= kMaxPostponedNodeCount && node_count * read_count <= kMaxCopiedNodeCount &&
-         !has_shared_subquery && !has_side_effects(usage) && !usage.reads_correlated_table();
+         !has_shared_subquery && !usage.has_side_effects() && !usage.reads_correlated_table();
 }
 
 // Moves the outputs of the subquery `item` that can fail to where `level` reads them. The subquery
@@ -231,7 +215,7 @@ void remove_unused_columns(FromItem& item, const ReadCounts& read_counts) {
     return;
   }
   const auto remove_value = [](Expression& value) {
-    if (!has_side_effects(Usage(value))) {
+    if (!Usage(value).has_side_effects()) {
       value = make_constant(value.type);
     }
   };
@@ -264,7 +248,7 @@ bool has_unique_match(const FromItem& join) {
 // True if `join` adds neither rows nor values that `level` reads to those of its left side.
 bool is_unused_join(const FromItem& join, const QueryLevel& level) {
   const FromItem& right = join.children[1];
-  if (right.locks_rows || !join.condition || has_side_effects(Usage(*join.condition)) ||
+  if (right.locks_rows || !join.condition || Usage(*join.condition).has_side_effects() ||
       !has_unique_match(join)) {
     return false;
   }
@@ -289,153 +273,6 @@ void remove_unused_joins(FromItem& item, const QueryLevel& level, bool is_volati
   for (FromItem& child : item.children) {
     remove_unused_joins(child, level, is_volatile_statement);
   }
-}
-
-bool is_join(const FromItem& item, JoinKind kind) {
-  return item.kind == FromKind::kJoin && item.join_kind == kind;
-}
-
-// True if `where` compares a column of `item`, and so rejects a row of NULLs in its place.
-bool compares_column(const Expression& where, const FromItem& item) {
-  const Usage usage(item);
-  const auto is_column = [&](const Expression& operand) {
-    const Expression& source = remove_key_preserving_casts(operand);
-    return source.kind == ExpressionKind::kVariable && usage.defines_variable(source.index);
-  };
-  return std::ranges::any_of(split_conjunction(where), [&](const Expression* condition) {
-    return is_comparison(*condition) && std::ranges::any_of(condition->arguments, is_column);
-  });
-}
-
-// Makes inner joins of the outer joins whose unmatched rows `where` rejects. Each part of their
-// conditions can then run before a volatile item.
-void reduce_volatile_joins(FromItem& item, const Expression& where) {
-  if (is_join(item, JoinKind::kFull) && Usage(item.children).is_volatile) {
-    if (compares_column(where, item.children[0])) {
-      item.join_kind = JoinKind::kLeft;
-    } else if (compares_column(where, item.children[1])) {
-      item.join_kind = JoinKind::kRight;
-    }
-  }
-  if (!is_join(item, JoinKind::kInner) && !is_join(item, JoinKind::kLeft)) {
-    return;
-  }
-  reduce_volatile_joins(item.children[0], where);
-  if (item.join_kind == JoinKind::kLeft && compares_column(where, item.children[1]) &&
-      Usage(item.children).is_volatile) {
-    item.join_kind = JoinKind::kInner;
-  }
-}
-
-FromItem join_projection(FromItem input, Query projection, VariableIndex variable) {
-  projection.visible_count = projection.outputs.size();
-  const VariableRange variables{variable, static_cast<uint32_t>(projection.visible_count)};
-  FromItem join{.kind = FromKind::kJoin};
-  join.children.push_back(std::move(input));
-  join.children.push_back({.kind = FromKind::kSubquery,
-                           .variables = variables,
-                           .query = std::make_shared<Query>(std::move(projection))});
-  return join;
-}
-
-// A call such as random() does no harm on a row that is removed later.
-bool has_volatile_call_with_arguments(FromItem& item) {
-  bool is_found = false;
-  visit_from_item(item, [&](Expression& root) {
-    visit_all_nodes(root, [&](const Expression& node) {
-      is_found |= node.function != nullptr && node.function->volatility == Volatility::kVolatile &&
-                  !node.arguments.empty();
-    });
-  });
-  return is_found;
-}
-
-// Calls `visit` with the conjuncts of the joins of `item`.
-void visit_join_conjuncts(const FromItem& item, const auto& visit) {
-  if (item.kind != FromKind::kJoin) {
-    return;
-  }
-  std::ranges::for_each(item.condition ? split_conjunction(*item.condition) : Expressions(), visit);
-  for (const FromItem& child : item.children) {
-    visit_join_conjuncts(child, visit);
-  }
-}
-
-// True if `level` could raise an error for a row that a volatile item of the subquery `item`
-// removes last. As in PostgreSQL, a volatile condition sees such rows, since no Prefilter can stand
-// for it.
-bool must_filter_first(const FromItem& item, const QueryLevel& level) {
-  const VariableSet variables = make_variable_set(item.variables);
-  bool can_fail =
-      !std::ranges::all_of(item.query->outputs, is_infallible, &OutputColumn::expression);
-  bool has_volatile_condition = false;
-  const auto add_expression = [&](const Expression& root) {
-    can_fail = can_fail || (!is_infallible(root) && Usage(root).reads_any(variables));
-  };
-  const auto add_conjunct = [&](const Expression* conjunct) {
-    add_expression(*conjunct);
-    const Usage usage(*conjunct);
-    has_volatile_condition |= has_side_effects(usage) && usage.reads_any(variables);
-  };
-  visit_from_item(*level.from, add_expression);
-  visit_join_conjuncts(*level.from, add_conjunct);
-  std::ranges::for_each(level.where != nullptr ? split_conjunction(*level.where) : Expressions(),
-                        add_conjunct);
-  return can_fail && !has_volatile_condition;
-}
-
-// Replaces each simple subquery below `item` that has a volatile lateral item with its FROM list,
-// so that the joins and conditions of `level` limit the calls. Views keep their barriers.
-void merge_volatile_subqueries(FromItem& item, const QueryLevel& level) {
-  if (item.kind == FromKind::kJoin) {
-    for (FromItem& child : item.children) {
-      merge_volatile_subqueries(child, level);
-    }
-  }
-  if (item.kind != FromKind::kSubquery) {
-    return;
-  }
-  Query& query = get_mutable_query(item.query);
-  if (!query.from || !is_simple_query(query) || !has_volatile_lateral_item(*query.from) ||
-      !has_volatile_call_with_arguments(*query.from) || must_filter_first(item, level)) {
-    return;
-  }
-  const Usage from_usage(*query.from);
-  const auto is_column = [&](const Expression& node) {
-    return node.kind == ExpressionKind::kVariable && from_usage.defines_variable(node.index);
-  };
-  // Without a column, a volatile condition would run for the rows of `level`.
-  const auto can_move = [&](const Expression* condition) {
-    return !Usage(*condition).is_volatile || contains_node(*condition, is_column);
-  };
-  if (!from_usage.row_locked_tables.empty() || has_side_effects(Usage(query.outputs)) ||
-      (query.where && !std::ranges::all_of(split_conjunction(*query.where), can_move)) ||
-      std::ranges::count_if(query.outputs, std::not_fn(is_column), &OutputColumn::expression) >
-          kMaxProjectionCount) {
-    return;
-  }
-  const VariableRange variables = item.variables;
-  absl::flat_hash_map<VariableIndex, VariableIndex> columns;
-  FromItem merged = *std::move(query.from);
-  if (query.where) {
-    merged = join_projection(std::move(merged), {}, variables.first);
-    merged.condition = std::move(query.where);
-  }
-  // A computed output gets an item of its own, which depends only on the items that it reads.
-  for (uint32_t i = 0; i < variables.count; ++i) {
-    if (is_column(query.outputs[i].expression)) {
-      columns[variables.first + i] = query.outputs[i].expression.index;
-    } else {
-      merged =
-          join_projection(std::move(merged), {.outputs = {query.outputs[i]}}, variables.first + i);
-    }
-  }
-  item = std::move(merged);
-  visit_variables(level, [&](Expression& variable) {
-    if (const auto column = columns.find(variable.index); column != columns.end()) {
-      variable.index = column->second;
-    }
-  });
 }
 
 // Returns whether `root` had a node equal to `original`, outside its subqueries.
@@ -526,7 +363,7 @@ void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) 
   const auto remove_unused_calls = [&](auto& calls) {
     const ReadCounts read_counts = calls.empty() ? ReadCounts() : count_reads(level);
     std::erase_if(calls, [&](const auto& call) {
-      return !read_counts.contains(call.variable) && !has_side_effects(Usage(call));
+      return !read_counts.contains(call.variable) && !Usage(call).has_side_effects();
     });
   };
   if (level.query != nullptr) {
@@ -537,7 +374,7 @@ void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) 
       const AggregateCall first = level.query->aggregates.front();
       remove_unused_calls(level.query->aggregates);
       if (level.query->aggregates.empty() && level.query->group_keys.empty() &&
-          has_side_effects(Usage(*level.query)) &&
+          Usage(*level.query).has_side_effects() &&
           (level.from == nullptr || !is_single_table(*level.from))) {
         level.query->aggregates.push_back(
             {.call = first.call, .filter = make_boolean(false), .variable = first.variable});
@@ -554,6 +391,17 @@ void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) 
                             read_counts ? *read_counts : read_counts.emplace(count_reads(level)));
     }
   });
+}
+
+// Returns the indexes of each table that an UPDATE or DELETE of `statement` scans.
+std::vector<BoundIndexes*> list_target_indexes(const BoundStatement& statement) {
+  std::vector<BoundIndexes*> indexes;
+  for (const StatementBody* body : list_bodies(statement)) {
+    if (std::holds_alternative<Update>(*body) || std::holds_alternative<Delete>(*body)) {
+      indexes.push_back(const_cast<BoundIndexes*>(&find_target(*body)->indexes));
+    }
+  }
+  return indexes;
 }
 
 // The binder has kept the indexes whose zone arguments mean the same in `literal_zone`. A prepared
@@ -577,10 +425,8 @@ void pin_indexed_zone_calls(BoundStatement& statement) {
       pin_key(*index.predicate);
     }
   };
-  if (auto* update = std::get_if<Update>(&statement.body)) {
-    std::ranges::for_each(update->target.indexes, pin_index);
-  } else if (auto* deletion = std::get_if<Delete>(&statement.body)) {
-    std::ranges::for_each(deletion->target.indexes, pin_index);
+  for (BoundIndexes* indexes : list_target_indexes(statement)) {
+    std::ranges::for_each(*indexes, pin_index);
   }
   visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
     visit_leaf_items(level.from,
@@ -613,14 +459,7 @@ BoundStatement rewrite_statement(BoundStatement statement) {
       if (level.query != nullptr) {
         share_window_keys(*level.query, statement.variable_types);
       }
-      if (level.from == nullptr) {
-        return;
-      }
-      merge_volatile_subqueries(*level.from, level);
       record_lateral_references(level, statement.variable_types);
-      if (level.where != nullptr) {
-        reduce_volatile_joins(*level.from, *level.where);
-      }
     });
   }
   inline_common_tables(statement);
@@ -633,40 +472,17 @@ BoundStatement rewrite_statement(BoundStatement statement) {
     });
   });
   visit_levels(statement, LevelOrder::kOuterFirst, [&](const QueryLevel& level) {
-<<<<<<< HEAD
     remove_unused_results(level, is_volatile_statement);
     level.visit_roots(move_constant_operands_first);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  visit_levels(statement, LevelOrder::kOuterFirst, [](const QueryLevel& level) {
-    remove_unused_results(level);
-=======
-    remove_unused_results(level);
     normalize_conditions(level, statement.variable_types);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     push_down_conditions(level);
-<<<<<<< HEAD
-    bool has_function = false;
-    visit_leaf_items(level.from, [&](const FromItem& item, bool) {
-      has_function |= item.kind == FromKind::kFunction;
-    });
-    if (is_volatile_statement || has_function) {
-      add_prefilters(level);
-    }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
     simplify_outer_joins(level);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   });
-  for (const StatementBody* body : list_bodies(statement)) {
-    if (std::holds_alternative<Update>(*body) || std::holds_alternative<Delete>(*body)) {
-      normalize_indexes(const_cast<BoundIndexes&>(find_target(*body)->indexes));
-    }
+  for (BoundIndexes* indexes : list_target_indexes(statement)) {
+    normalize_indexes(*indexes);
   }
   visit_levels(statement, LevelOrder::kInnerFirst,
                [](const QueryLevel& level) { visit_leaf_items(level.from, restore_common_table); });
-  if (is_volatile_statement) {
-    add_join_prefilters(statement);
-  }
   return statement;
 }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "sql/functions/function.h"
-#include "sql/planner/conditions.h"
 
 namespace walshift::sql {
 
@@ -37,20 +36,6 @@ bool Usage::is_correlated(const VariableSet& local_variables) const {
 bool Usage::reads_correlated_table() const {
   return std::any_of(common_tables.begin(), common_tables.end(),
                      [](const CommonTable* table) { return Usage(*table).is_correlated(); });
-}
-
-void Usage::add_tested_subqueries(const std::optional<Expression>& condition) {
-  for (const Expression* test : condition ? split_conjunction(*condition) : Expressions()) {
-    bool is_negated = false;
-    while (test->kind == ExpressionKind::kLet || test->kind == ExpressionKind::kNot) {
-      is_negated |= test->kind == ExpressionKind::kNot;
-      test = &test->arguments.back();
-    }
-    if (test->kind == ExpressionKind::kExists ||
-        (test->kind == ExpressionKind::kAnyRow && !is_negated)) {
-      tested_subqueries.insert(test->query.get());
-    }
-  }
 }
 
 void Usage::add_part(VariableRange defined_variables) {
@@ -119,33 +104,22 @@ void Usage::add_part(const CommonTable& table) {
 void Usage::add_part(const FromItem& item) {
   stack_guard_.check_depth();
   path_.emplace_back(&item);
-  add_tested_subqueries(item.condition);
   const size_t initial_count = side_effect_count_;
   add_parts(item.variables, item.functions, item.rows, item.query, item.right_queries,
-<<<<<<< HEAD
             item.children, item.condition, item.lateral_references);
   if ((item.kind == FromKind::kFunction || item.kind == FromKind::kSubquery) &&
       side_effect_count_ > initial_count) {
     side_effect_paths.push_back(path_);
   }
   path_.pop_back();
-  if (item.kind == FromKind::kTable && item.locks_rows) {
-    row_locked_tables.insert(item.table->oid);
-    ++side_effect_count_;
-  } else if (item.kind == FromKind::kVirtualTable) {
-    reads_virtual_table = true;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-            item.children, item.condition);
-  if (item.kind == FromKind::kTable && item.locks_rows) {
-    row_locked_tables.insert(item.table->oid);
-=======
-            item.children, item.condition);
   if (item.kind == FromKind::kTable) {
     table_items.push_back(&item);
     if (item.locks_rows) {
       row_locked_tables.insert(item.table->oid);
+      ++side_effect_count_;
     }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  } else if (item.kind == FromKind::kVirtualTable) {
+    reads_virtual_table = true;
   } else if (item.kind == FromKind::kWorkingTable) {
     working_tables_.push_back(item.common_table);
   } else if (item.kind == FromKind::kCommonTable) {
@@ -155,7 +129,6 @@ void Usage::add_part(const FromItem& item) {
 
 void Usage::add_part(const Query& query) {
   path_.emplace_back(&query);
-  add_tested_subqueries(query.where);
   add_parts(query.from, query.where, query.late_filter, query.group_keys, query.aggregates,
             query.having, query.windows, query.row_functions, query.outputs, query.offset,
             query.limit);
@@ -181,12 +154,10 @@ void Usage::add_part(const Insert& statement) {
 }
 
 void Usage::add_part(const Update& statement) {
-  add_tested_subqueries(statement.where);
   add_parts(statement.target, statement.from, statement.where, statement.assignments);
 }
 
 void Usage::add_part(const Delete& statement) {
-  add_tested_subqueries(statement.where);
   add_parts(statement.target, statement.from, statement.where);
 }
 
@@ -198,24 +169,6 @@ void Usage::add_part(const BoundStatement& statement) {
     add_part(*table);
   }
   std::visit(add_body, statement.body);
-}
-
-bool has_volatile_lateral_item(const FromItem& from) {
-  VariableSet variables;
-  for (std::vector<const FromItem*> items{&from}; !items.empty();) {
-    const FromItem& item = *items.back();
-    items.pop_back();
-    if (item.children.empty() && !variables.empty()) {
-      if (const Usage usage(item); usage.is_volatile && usage.reads_any(variables)) {
-        return true;
-      }
-    }
-    variables.merge(make_variable_set(item.variables));
-    for (size_t i = item.children.size(); i-- > 0;) {
-      items.push_back(&item.children[i]);
-    }
-  }
-  return false;
 }
 
 Usage analyze_candidates(const Expression& any_test) {

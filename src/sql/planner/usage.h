@@ -31,6 +31,8 @@ class Usage {
     return have_common_variable(read_variables, variables);
   }
 
+  bool has_side_effects() const { return is_volatile || !row_locked_tables.empty(); }
+
   bool defines_variable(VariableIndex variable) const {
     return defined_variables_.contains(variable);
   }
@@ -51,8 +53,6 @@ class Usage {
   absl::flat_hash_set<Oid> row_locked_tables;
   // Each ends with a function or subquery in FROM that is volatile or locks rows.
   std::vector<Path> side_effect_paths;
-  // Those of EXISTS and ANY tests that are a whole conjunct of WHERE or ON.
-  absl::flat_hash_set<const Query*> tested_subqueries;
   bool is_volatile = false;
   bool reads_virtual_table = false;
   size_t expression_size = 0;  // The memory of the expressions and their constants.
@@ -80,7 +80,6 @@ class Usage {
     add_part(part.expression);
   }
 
-  void add_tested_subqueries(const std::optional<Expression>& condition);
   void add_part(VariableRange defined_variables);
   void add_part(const Expression& expression);
   void add_part(const RowFunction& function);
@@ -104,9 +103,6 @@ class Usage {
   VariableSet defined_variables_;
   std::vector<const CommonTable*> working_tables_;
 };
-
-// True if a volatile item of the join tree `from` reads another of its items.
-bool has_volatile_lateral_item(const FromItem& from);
 
 // Returns the usage of the array or subquery of a kAnyElement or kAnyRow.
 Usage analyze_candidates(const Expression& any_test);
