@@ -6,6 +6,7 @@
 #include "transaction/primary_state.h"
 #include "transaction/record/chunk_writer.h"
 #include "transaction/record/commit_time.h"
+#include "transaction/spill_compactor.h"
 
 namespace walshift::transaction {
 
@@ -19,8 +20,12 @@ bool Committer::try_set_session_tag(std::string_view tag) {
 
 Lsn Committer::commit_writes() {
   visibility_.release_snapshot();
-  const Lsn end_lsn = announce_and_append_commit();
+  const Lsn end_lsn = append_commit();
   if (end_lsn == kInvalidLsn) {
+    if (const WriteState* write_state = context_.find_write_state();
+        write_state != nullptr && write_state->has_writes_or_explicit_locks()) {
+      context_.confirm_term();
+    }
     context_.take_write_state().reset();
     wait_for_xid_end(context_.end_xid());
     visibility_.wait_for_dependencies();
@@ -31,15 +36,38 @@ Lsn Committer::commit_writes() {
     const Lsn xid_end_lsn = context_.end_xid();
     wait_for_commit(end_lsn);
     wait_for_xid_end(xid_end_lsn);
+    if (context_.get_write_state().get_spill() != nullptr) {
+      // The compactor can make this wait, so the locks and the retention end first.
+      context_.take_write_state().reset();
+      visibility_.end_transaction();
+      context_.get_database().get_spill_compactor().add_commit(context_.share_primary_state(),
+                                                               end_lsn);
+    }
   }
   return end_lsn;
 }
 
-Lsn Committer::announce_and_append_commit() {
-  if (visibility_.get_catalog_change_count() == 0 ||
-      visibility_.get_catalog()->get_publications_id() ==
-          visibility_.get_committed_catalog()->get_publications_id()) {
+Lsn Committer::append_commit() {
+  if (visibility_.get_catalog_change_count() == 0) {
     return append_commit_record();
+  }
+  PrimaryState& state = context_.get_primary_state();
+  Lsn end_lsn = kInvalidLsn;
+  state.begin_catalog_append();
+  const absl::Cleanup end_append = [&] { state.end_catalog_append(end_lsn); };
+  end_lsn = announce_and_append_commit();
+  return end_lsn;
+}
+
+// For a transaction that has changed the catalog.
+Lsn Committer::announce_and_append_commit() {
+  const uint64_t own_id = visibility_.get_catalog()->get_publications_id();
+  const catalog::Catalog& committed_catalog = *visibility_.get_committed_catalog();
+  if (own_id == committed_catalog.get_publications_id()) {
+    return append_commit_record();
+  }
+  if (!committed_catalog.has_unicode_rules()) {
+    context_.get_database().add_formerly_filtered_tables(committed_catalog);
   }
   PublicationEvents& events = context_.get_primary_state().get_publication_events();
   const uint64_t id = context_.get_database().get_publications_id();
@@ -110,16 +138,17 @@ Lsn Committer::append_rich_record(wal::RecordType type, std::string_view prefix)
 // noexcept: after the append, a rollback would let other writers overwrite this commit.
 void Committer::release_locks_early(Lsn end_lsn) noexcept {
   WriteState& write_state = context_.get_write_state();
-  KeyUpdateLog& key_updates = context_.get_primary_state().get_key_update_log();
-  if (const auto& spill = write_state.get_spill();
-      spill != nullptr && spill->may_have_key_updates()) {
-    key_updates.add_spill(spill, end_lsn);
+  PrimaryState& state = context_.get_primary_state();
+  if (const auto& spill = write_state.get_spill()) {
+    state.get_key_update_log().add_spill(spill, end_lsn);
+    state.get_exclusive_update_log().add_spill(spill, end_lsn);
   }
   for (const KeyUpdate& update : write_state.get_write_set().list_key_updates()) {
-    key_updates.add_update(update, end_lsn);
+    state.get_key_update_log().add_update(update, end_lsn);
+    state.get_lock_table().recheck_waiters(update.old_key);
     runtime::yield_if_due(runtime::Interrupts::kNone);
   }
-  write_state.release_written_keys(end_lsn);
+  write_state.release_written_keys(end_lsn, state.get_exclusive_update_log());
 }
 
 // Lets the session's next snapshot show the xid as ended. The outcome of the commit does not depend
@@ -142,7 +171,8 @@ void Committer::wait_for_commit(Lsn end_lsn) {
     if (!error.is_fatal()) {
       throw;
     }
-    context_.get_primary_state().retain_write_state(end_lsn, context_.take_write_state());
+    context_.get_primary_state().retain_write_state(end_lsn, context_.take_write_state(),
+                                                    context_.get_options().lock_owner.get());
     throw Error(sql_state::kTransactionResolutionUnknown,
                 "the outcome of the commit that ends at LSN {} is unknown", format_lsn(end_lsn))
         .with_detail(error.get_message())

@@ -17,6 +17,7 @@ class Committer {
   Lsn commit_writes();
 
  private:
+  Lsn append_commit();
   Lsn announce_and_append_commit();
   Lsn append_commit_record();
   Lsn append_rich_record(wal::RecordType type, std::string_view prefix = {});

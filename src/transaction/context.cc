@@ -20,16 +20,26 @@ void TransactionContext::check_writable(std::string_view command) const {
   }
 }
 
+void TransactionContext::confirm_term() const {
+  if (!database_.wait_for_lease(options_.term)) {
+    throw_term_ended(options_.term);
+  }
+}
+
 TimePoint TransactionContext::get_lock_deadline() const {
   return lock_timeout_ == Duration::zero() ? kNoDeadline : make_deadline(lock_timeout_);
 }
 
-const std::shared_ptr<PrimaryState>& TransactionContext::share_primary_state() {
+const std::shared_ptr<PrimaryState>& TransactionContext::find_primary_state() {
   if (primary_state_ == nullptr) {
     primary_state_ = database_.find_primary_state(options_.term);
-    if (primary_state_ == nullptr) {
-      throw_term_ended(options_.term);
-    }
+  }
+  return primary_state_;
+}
+
+const std::shared_ptr<PrimaryState>& TransactionContext::share_primary_state() {
+  if (find_primary_state() == nullptr) {
+    throw_term_ended(options_.term);
   }
   return primary_state_;
 }

@@ -51,9 +51,17 @@ class TransactionContext {
   // Throws 25006, naming `command`, on a standby or in a read-only transaction.
   void check_writable(std::string_view command) const;
 
+  // Throws 40001 unless the node is still the primary of the transaction's term. For a success
+  // without a record, whose append would check that: a later primary can have a slot that needs the
+  // record, and can have granted this transaction's locks to others.
+  void confirm_term() const;
+
   // A lock wait longer than `timeout` throws 55P03. Zero disables the limit.
   void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
   TimePoint get_lock_deadline() const;
+
+  // Returns null if the term ended before the transaction first used it.
+  const std::shared_ptr<PrimaryState>& find_primary_state();
 
   // These throw 40001 if the term ended before the transaction first used it.
   const std::shared_ptr<PrimaryState>& share_primary_state();

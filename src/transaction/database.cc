@@ -17,8 +17,8 @@ namespace {
 
 std::unique_ptr<Applier> make_applier(const wal::Wal& wal, storage::Store& store,
                                       catalog::History& history) {
-  // A release of format 1 may have replayed commits without updating the stored xid snapshot.
-  if (wal.get_cluster_version_at(store.get_applied_lsn()) == kFormatVersion1) {
+  // A release before format 4 may have replayed commits without updating the stored xid snapshot.
+  if (wal.get_cluster_version_at(store.get_applied_lsn()) < kFormatVersion4) {
     discard_xid_snapshot(store);
   }
   return std::make_unique<Applier>(store, history);
@@ -37,14 +37,8 @@ Database::Database(wal::Wal& wal, storage::Store& store, SpillOptions spill_opti
     : wal_(wal),
       store_(store),
       spill_directory_(std::move(spill_options)),
-<<<<<<< HEAD
       spill_compactor_(std::make_unique<SpillCompactor>()),
-      applier_(std::make_unique<Applier>(store, catalog_history_)),
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      applier_(std::make_unique<Applier>(store, catalog_history_)),
-=======
       applier_(make_applier(wal, store, catalog_history_)),
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       primary_state_(std::make_shared<PrimaryState>(0, wal, store, spill_directory_)) {
   replace_snapshot(applier_->get_stored_lsn());
 }
@@ -53,8 +47,8 @@ Database::~Database() = default;
 
 void Database::apply_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kTermStart &&
-      wal_.get_term_at(record.end_lsn) > primary_state_->get_term()) {
-    primary_state_->mark_superseded(record.start_lsn);
+      wal_.get_term_at(record.end_lsn) > get_state_as_applier().get_term()) {
+    get_state_as_applier().mark_superseded(record.start_lsn);
   }
   applier_->apply_record(record);
   if (injection::reach_point("slow_apply")) {
@@ -114,15 +108,9 @@ std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string
 
 void Database::publish(Lsn lsn) {
   if (applier_->write_batch(lsn)) {
-<<<<<<< HEAD
     replace_snapshot(lsn);
-    primary_state_->get_key_update_log().discard_updates(lsn);
-    primary_state_->get_exclusive_update_log().discard_updates(lsn);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    primary_state_->get_key_update_log().discard_updates(replace_snapshot(lsn));
-=======
-    get_state_as_applier().get_key_update_log().discard_updates(replace_snapshot(lsn));
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+    get_state_as_applier().get_key_update_log().discard_updates(lsn);
+    get_state_as_applier().get_exclusive_update_log().discard_updates(lsn);
   }
   if (const Term term = wal_.get_term_at(lsn); term > get_state_as_applier().get_term()) {
     change_term(term);
@@ -131,34 +119,10 @@ void Database::publish(Lsn lsn) {
   get_state_as_applier().publish_lsn(lsn);
 }
 
-<<<<<<< HEAD
 void Database::replace_snapshot(Lsn lsn) {
   SnapshotPtr snapshot = std::make_shared<const Snapshot>(
       Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(), applier_->get_overlays()});
-  const std::lock_guard guard(mutex_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-Lsn Database::replace_snapshot(Lsn lsn) {
-  SnapshotPtr snapshot(new Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(),
-                                    applier_->get_overlays()},
-                       [this](const Snapshot* unused_snapshot) {
-                         const std::unique_ptr<const Snapshot> owner(unused_snapshot);
-                         const std::lock_guard guard(mutex_);
-                         snapshot_lsns_.erase(snapshot_lsns_.find(owner->lsn));
-                       });
-  const std::lock_guard guard(mutex_);
-  snapshot_lsns_.insert(lsn);
-=======
-Lsn Database::replace_snapshot(Lsn lsn) {
-  SnapshotPtr snapshot(new Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(),
-                                    applier_->get_overlays()},
-                       [this](const Snapshot* unused_snapshot) {
-                         const std::unique_ptr<const Snapshot> owner(unused_snapshot);
-                         const LockGuard guard(mutex_);
-                         snapshot_lsns_.erase(snapshot_lsns_.find(owner->lsn));
-                       });
   const LockGuard guard(mutex_);
-  snapshot_lsns_.insert(lsn);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   snapshot_.swap(snapshot);  // The previous one is released after the mutex.
   snapshot_address_ = snapshot_.get();
   catalog_version_ = snapshot_->catalog->get_version();
@@ -202,7 +166,7 @@ Lsn Database::wait_for_committed_lsn() const {
 }
 
 catalog::CatalogPtr Database::wait_for_committed_catalog() const {
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   const bool should_wait = primary_state_->may_have_unpublished_catalog();
   lock.unlock();
   if (should_wait) {
@@ -212,12 +176,12 @@ catalog::CatalogPtr Database::wait_for_committed_catalog() const {
 }
 
 std::set<Oid> Database::list_formerly_filtered_tables() const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return formerly_filtered_table_oids_;
 }
 
 void Database::add_formerly_filtered_tables(const catalog::Catalog& catalog) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   for (const auto& [oid, publication] : catalog.get_publications()) {
     for (const catalog::PublicationTable& entry : publication->tables) {
       if (!entry.row_filter.empty()) {

@@ -19,14 +19,10 @@ struct TableStatistics;
 namespace walshift::transaction {
 
 class Applier;
-<<<<<<< HEAD
-class SpillCompactor;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 class PrimaryState;
+class SpillCompactor;
 class StatisticsRegistry;
 class ValueReclaimer;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 // Opens a store that can apply the row patches of commit records.
 std::unique_ptr<storage::Store> open_store(storage::StoreOptions options);
@@ -57,24 +53,18 @@ class Database {
   // which a standby may already show. Call before the first transaction.
   void set_commit_watermark(const runtime::Watermark& watermark) { commit_watermark_ = &watermark; }
 
-<<<<<<< HEAD
   // `wait_for_lease` returns whether the node is still the primary of its argument. Call before the
   // first transaction.
   void set_lease_waiter(std::function<bool(Term)> wait_for_lease) {
     wait_for_lease_ = std::move(wait_for_lease);
   }
+  bool wait_for_lease(Term term) const { return wait_for_lease_(term); }
 
-  std::unique_ptr<Transaction> begin(const TransactionOptions& options);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::unique_ptr<Transaction> begin(const TransactionOptions& options);
-=======
-  Lsn get_commit_lsn() const { return commit_watermark_->get_lsn(); }
   wal::Wal& get_wal() const { return wal_; }
   const storage::Store& get_store() const { return store_; }
 
   // Returns null unless `term` is that of the last published record.
   std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // For the applier thread. apply_record takes the committed records in log order, and skips those
   // that the store already has or that are not for it. publish makes them visible; `lsn` is the
@@ -93,6 +83,7 @@ class Database {
   FormatVersion get_cluster_version() const { return wal_.get_cluster_version(); }
 
   SpillDirectory& get_spill_directory() { return spill_directory_; }
+  SpillCompactor& get_spill_compactor() { return *spill_compactor_; }
 
   // The primary of `term` calls this before it appends the record that creates a slot.
   void announce_slot_creation(Term term);
@@ -124,17 +115,15 @@ class Database {
   // Returns the approximate bytes that a table or index has on disk and in memtables.
   uint64_t estimate_storage_size(catalog::StorageId storage_id) const;
 
-<<<<<<< HEAD
   // Returns the tables that had a row filter with ASCII rules when this process changed the
   // publications. Their open writers can still have that filter.
   std::set<Oid> list_formerly_filtered_tables() const;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+  void add_formerly_filtered_tables(const catalog::Catalog& catalog);
+
   const StatisticsRegistry& get_statistics() const;
   // Logs `statistics` as the primary of `term`, outside any transaction, and returns when they are
-  // applied. Requires cluster version 2. Throws 40001 if the term has ended.
+  // applied. Requires cluster version 4. Throws 40001 if the term has ended.
   void publish_statistics(Term term, const catalog::TableStatistics& statistics);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   const catalog::History& get_catalog_history() const { return catalog_history_; }
 
@@ -150,28 +139,7 @@ class Database {
   std::optional<Lsn> read_newest_value(std::string_view key, std::string& value) const;
 
  private:
-<<<<<<< HEAD
-  friend class KeyGap;
-  friend class Transaction;
-
-  // Returns null unless `term` is that of the last published record.
-  std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
-  void add_formerly_filtered_tables(const catalog::Catalog& catalog);
-
   void replace_snapshot(Lsn lsn);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  friend class KeyGap;
-  friend class Transaction;
-
-  // Returns null unless `term` is that of the last published record.
-  std::shared_ptr<PrimaryState> find_primary_state(Term term) const;
-
-  // Returns the LSN of the oldest snapshot in use.
-  Lsn replace_snapshot(Lsn lsn);
-=======
-  // Returns the LSN of the oldest snapshot in use.
-  Lsn replace_snapshot(Lsn lsn);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   void change_term(Term term);
   PrimaryState& get_state_as_applier() const { return *read_as_only_writer(primary_state_); }
 
@@ -190,31 +158,12 @@ class Database {
   std::atomic<bool> has_overlays_ = false;             // Of snapshot_.
   std::atomic<const Snapshot*> snapshot_address_{};
 
-<<<<<<< HEAD
-  // Guards the members below. Only the applier writes primary_state_, and so reads it without the
-  // mutex.
-  mutable AdaptiveMutex mutex_;
-  std::set<Oid> formerly_filtered_table_oids_;
-  SnapshotPtr snapshot_;
-  std::shared_ptr<PrimaryState> primary_state_;
-  std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  // Guards the members below. The deleter of a snapshot takes it too, so no snapshot may be
-  // released under it. Only the applier writes primary_state_, and so reads it without the mutex.
-  mutable AdaptiveMutex mutex_;
-  std::multiset<Lsn> snapshot_lsns_;  // Of the snapshots in use.
-  SnapshotPtr snapshot_;
-  std::shared_ptr<PrimaryState> primary_state_;
-  std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_;
-=======
-  // The deleter of a snapshot takes it too, so no snapshot may be released under it.
   alignas(kCacheLineSize) mutable AdaptiveMutex mutex_;
-  std::multiset<Lsn> snapshot_lsns_ GUARDED_BY(mutex_);  // Of the snapshots in use.
+  std::set<Oid> formerly_filtered_table_oids_ GUARDED_BY(mutex_);
   SnapshotPtr snapshot_ GUARDED_BY(mutex_);
   std::shared_ptr<PrimaryState> primary_state_ GUARDED_BY(mutex_);
   std::map<std::string, std::weak_ptr<const ExportedSnapshot>> exported_snapshots_
       GUARDED_BY(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 }  // namespace walshift::transaction

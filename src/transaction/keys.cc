@@ -3,14 +3,8 @@
 #include <algorithm>
 
 #include "common/bytes.h"
-<<<<<<< HEAD
 #include "common/error.h"
-#include "types/key_codec.h"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-#include "types/key_codec.h"
-=======
 #include "types/key_decoder.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 namespace walshift::transaction {
 namespace {
@@ -135,6 +129,15 @@ std::optional<IndexEntry> try_make_index_entry(const catalog::Table& table,
       throw;
     }
     return std::nullopt;
+  }
+}
+
+void check_key_size(std::string_view key, std::initializer_list<std::string_view> stored_keys) {
+  const auto is_too_long = [](std::string_view bytes) { return bytes.size() > kMaxKeySize; };
+  if (is_too_long(key) && std::ranges::none_of(stored_keys, is_too_long)) {
+    throw Error(sql_state::kProgramLimitExceeded, "index row size {} exceeds maximum {}",
+                key.size(), kMaxKeySize)
+        .with_hint("Index a hash or a prefix of the value.");
   }
 }
 

@@ -72,6 +72,13 @@ std::optional<IndexEntry> try_make_index_entry(const catalog::Table& table,
                                                const catalog::Index& index, const RowValues& values,
                                                std::string_view row_key, IndexEvaluator* evaluator);
 
+// The store keeps some keys in memory, and copies them many times.
+inline constexpr size_t kMaxKeySize = size_t{64} << 10;
+
+// Throws 54000 if `key` exceeds kMaxKeySize. Earlier releases had no limit, so `key` is exempt if
+// one of the `stored_keys` of its row exceeds it too.
+void check_key_size(std::string_view key, std::initializer_list<std::string_view> stored_keys);
+
 // Returns the key that `values` occupies in the unique `index`, or nullopt if the row can conflict
 // with no other.
 std::optional<std::string> make_unique_key(const catalog::Table& table, const catalog::Index& index,

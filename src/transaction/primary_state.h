@@ -31,10 +31,10 @@ class PrimaryState : public TermLog {
   PublicationEvents& get_publication_events() { return publication_events_; }
 
   // Keeps the locks and pending versions of a commit whose session stopped waiting for it.
-<<<<<<< HEAD
-  void retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace, const LockOwner* owner);
+  void retain_write_state(Lsn end_lsn, std::unique_ptr<WriteState> write_state,
+                          const LockOwner* owner);
 
-  // Keeps `locks` for as long as the retained workspace of `owner`, if there is one.
+  // Keeps `locks` for as long as the retained write state of `owner`, if there is one.
   void retain_session_locks(const LockOwner& owner, const std::shared_ptr<void>& locks);
 
   // These enclose the append of a commit that changes the catalog.
@@ -43,42 +43,20 @@ class PrimaryState : public TermLog {
 
   // Returns false if each catalog change that this term has appended is visible.
   bool may_have_unpublished_catalog() const {
-    return catalog_append_count_ > 0 || catalog_end_lsn_ > resolved_watermark_.get_lsn();
+    return catalog_append_count_ > 0 || catalog_end_lsn_ > get_resolved_lsn();
   }
-
-  // Throws 40001 if the state as of `lsn`, by default the newest, can have commits of a later term,
-  // which this term's locks have not excluded. Call it after the read.
-  void check_not_superseded(Lsn lsn = kMaxLsn) const;
-
-  // For the applier, before it applies the later term that starts at `start_lsn`.
-  void mark_superseded(Lsn start_lsn);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void retain_workspace(Lsn end_lsn, std::unique_ptr<Workspace> workspace);
-=======
-  void retain_write_state(Lsn end_lsn, std::unique_ptr<WriteState> write_state);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
   // For the applier. `end_lsn` is the end of the term's last committed record.
   void publish_lsn(Lsn lsn);
   void end_term(Lsn end_lsn);
 
  private:
-<<<<<<< HEAD
-  struct RetainedWorkspace {
+  struct RetainedWriteState {
     const LockOwner* owner;
     std::shared_ptr<void> session_locks;
-    std::unique_ptr<Workspace> workspace;
+    std::unique_ptr<WriteState> write_state;
   };
 
-  const Term term_;
-  wal::Wal& wal_;
-  const storage::Store& store_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const Term term_;
-  wal::Wal& wal_;
-  const storage::Store& store_;
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   SpillDirectory& spill_directory_;
   LockTable lock_table_;
   SpilledLocks spilled_locks_{lock_table_};
@@ -87,27 +65,11 @@ class PrimaryState : public TermLog {
   KeyUpdateLog exclusive_update_log_{spill_directory_, KeyUpdateKind::kExclusiveUpdate};
   MissingKeyFilter missing_key_filter_;
   PublicationEvents publication_events_;
-<<<<<<< HEAD
-  runtime::Watermark resolved_watermark_;    // Records up to it are published or lost.
-  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;  // The start of the next term.
   std::atomic<size_t> catalog_append_count_ = 0;
   std::atomic<Lsn> catalog_end_lsn_ = kInvalidLsn;  // Written under mutex_.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  runtime::Watermark resolved_watermark_;  // Records up to it are published or lost.
-  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
-<<<<<<< HEAD
-  std::mutex mutex_;  // Guards retained_workspaces_. Taken before the lock table's mutexes.
-  std::map<Lsn, RetainedWorkspace> retained_workspaces_;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::mutex mutex_;  // Guards retained_workspaces_. Taken before the lock table's mutexes.
-  std::map<Lsn, std::unique_ptr<Workspace>> retained_workspaces_;
-=======
   Mutex mutex_;  // Taken before the lock table's mutexes.
-  std::map<Lsn, std::unique_ptr<WriteState>> retained_write_states_ GUARDED_BY(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  std::map<Lsn, RetainedWriteState> retained_write_states_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::transaction

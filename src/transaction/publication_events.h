@@ -21,26 +21,19 @@ class PublicationEvents {
   // The new slot's snapshot lacks the rows of the open transactions, so a consumer that copies a
   // newly published table needs those rows from a stream.
   void announce_slot_creation() {
-    outdated_id_at_last_slot_ = outdated_id_.load();
+    unusable_id_ = outdated_id_.load();
     ++event_count_;
   }
 
   // Holds until the next event. Call it before the two functions below.
   wal::AppendCondition make_append_condition() const { return {&event_count_, event_count_}; }
 
-<<<<<<< HEAD
   bool is_outdated(uint64_t id) const { return id <= outdated_id_; }
   bool has_later_slot(uint64_t id) const { return id <= unusable_id_; }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  bool needs_recording(uint64_t id) const { return id > unusable_id_ && id <= outdated_id_; }
-=======
-  bool needs_recording(uint64_t id) const { return id != 0 && id <= outdated_id_; }
-  bool has_later_slot(uint64_t id) const { return id <= outdated_id_at_last_slot_; }
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
  private:
   std::atomic<uint64_t> outdated_id_ = 0;
-  std::atomic<uint64_t> outdated_id_at_last_slot_ = 0;
+  std::atomic<uint64_t> unusable_id_ = 0;
   std::atomic<uint64_t> event_count_ = 0;
 };
 

@@ -2,7 +2,6 @@
 
 #include "transaction/database.h"
 #include "transaction/primary_state.h"
-#include "transaction/record/first_publications.h"
 
 namespace walshift::transaction {
 namespace {
@@ -58,17 +57,21 @@ void PublicationTracker::track_publications(const catalog::Table& table,
 
 void PublicationTracker::encode_first_entry(std::string& payload) const {
   const PublicationEvents& events = context_.get_primary_state().get_publication_events();
-  if (!events.needs_recording(state_.first_id) || state_.has_omitted_entry) {
+  if (state_.first_id == 0 || !events.is_outdated(state_.first_id) || state_.has_omitted_entry) {
     return;
   }
-  if (const auto version = context_.get_database().get_cluster_version();
-      version >= kFormatVersion2) {
-    const catalog::Catalog& first =
-        state_.first_catalog ? *state_.first_catalog : visibility_.get_retained_catalog();
-    const std::string value =
-        encode_first_publications({state_.first_write_lsn, events.has_later_slot(state_.first_id),
-                                   encode_publications(first, version)});
-    encode_entry({.type = EntryType::kFirstPublications, .value = value}, payload);
+  const FormatVersion version = context_.get_database().get_cluster_version();
+  const std::string changes = encode_publications(
+      state_.first_catalog ? *state_.first_catalog : visibility_.get_retained_catalog(), version);
+  const bool has_later_slot = events.has_later_slot(state_.first_id);
+  // Version 2 has no entry that applies to some slots only, and version 1 has none at all.
+  if (version >= kFormatVersion3) {
+    encode_entry(
+        {.type = EntryType::kWritePublications,
+         .value = encode_write_publications({state_.first_write_lsn, has_later_slot, changes})},
+        payload);
+  } else if (version == kFormatVersion2 && !has_later_slot) {
+    encode_entry({.type = EntryType::kFirstPublications, .value = changes}, payload);
   }
 }
 

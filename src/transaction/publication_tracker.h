@@ -16,7 +16,7 @@ class PublicationTracker {
   void track_publications();
   void track_publications(const catalog::Table& table, catalog::RowOperation operation);
 
-  // Appends the kFirstPublications entry to a rich commit record that needs one.
+  // Appends the publications of the first write to a rich commit record that needs them.
   void encode_first_entry(std::string& payload) const;
 
   // Call it after a rollback to a savepoint, which can remove a kLaterPublications entry.

@@ -6,7 +6,7 @@
 #include "catalog/objects.h"
 
 // The state of subscriptions is in the row store, so that it commits with the rows that they apply.
-// A key has the storage id, a SubscriptionKey and big-endian OIDs. From format 2.
+// A key has the storage id, a SubscriptionKey and big-endian OIDs. From format 4.
 namespace walshift::transaction {
 
 // No catalog lists this storage, and it always exists. Its varint has one byte.

@@ -23,9 +23,17 @@ std::optional<Lsn> TermLog::append_record(wal::RecordType type, std::string_view
 
 void TermLog::wait_until_visible(Lsn end_lsn, runtime::Interrupts interrupts) const {
   resolved_watermark_.wait_for(end_lsn, kNoDeadline, interrupts);
-  if (end_lsn > term_end_lsn_) {
+  check_not_superseded(end_lsn);
+}
+
+void TermLog::check_not_superseded(Lsn lsn) const {
+  if (lsn > term_end_lsn_) {
     throw_term_ended(term_);
   }
+}
+
+void TermLog::mark_superseded(Lsn start_lsn) {
+  term_end_lsn_ = std::min(term_end_lsn_.load(), start_lsn);
 }
 
 void TermLog::wait_while_backlogged() const {

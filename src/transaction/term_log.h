@@ -29,20 +29,27 @@ class TermLog {
   void wait_until_visible(Lsn end_lsn,
                           runtime::Interrupts interrupts = runtime::Interrupts::kAll) const;
 
+  // Throws 40001 if the state as of `lsn`, by default the newest, can have commits of a later term,
+  // which this term's locks have not excluded. Call it after the read.
+  void check_not_superseded(Lsn lsn = kMaxLsn) const;
+
+  // For the applier, before it applies the later term that starts at `start_lsn`.
+  void mark_superseded(Lsn start_lsn);
+
   // Bulk writers call this, so that the store never has to delay other commits.
   void wait_while_backlogged() const;
 
  protected:
   // The records up to the watermark are published or, beyond the term's end, lost.
   runtime::Watermark& get_resolved_watermark() { return resolved_watermark_; }
-  void set_term_end(Lsn end_lsn) { term_end_lsn_ = end_lsn; }
+  Lsn get_resolved_lsn() const { return resolved_watermark_.get_lsn(); }
 
  private:
   const Term term_;
   wal::Wal& wal_;
   const storage::Store& store_;
   runtime::Watermark resolved_watermark_;
-  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;
+  std::atomic<Lsn> term_end_lsn_ = kMaxLsn;  // The start of the next term.
 };
 
 // Throws 40001.

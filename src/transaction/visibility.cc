@@ -4,6 +4,21 @@
 #include "transaction/primary_state.h"
 
 namespace walshift::transaction {
+namespace {
+
+KeyUpdateRetention retain_updates(std::shared_ptr<PrimaryState> state, KeyUpdateLog& log) {
+  return {&log, [state = std::move(state), lsn = log.add_reader()](KeyUpdateLog* retained_log) {
+            retained_log->remove_reader(lsn);
+          }};
+}
+
+KeyUpdateRetention retain_both_logs(const std::shared_ptr<PrimaryState>& state) {
+  return std::make_shared<std::pair<KeyUpdateRetention, KeyUpdateRetention>>(
+      retain_updates(state, state->get_key_update_log()),
+      retain_updates(state, state->get_exclusive_update_log()));
+}
+
+}  // namespace
 
 void Visibility::import_snapshot(SnapshotPtr snapshot) {
   if (has_run_query_) {
@@ -15,6 +30,7 @@ void Visibility::import_snapshot(SnapshotPtr snapshot) {
                 "a snapshot-importing transaction must have isolation level SERIALIZABLE or "
                 "REPEATABLE READ");
   }
+  snapshot_retention_ = nullptr;
   set_snapshot(std::move(snapshot));
   has_run_query_ = true;
   is_snapshot_fixed_ = true;
@@ -35,21 +51,59 @@ void Visibility::set_snapshot(SnapshotPtr snapshot) {
   view_.snapshot = std::move(snapshot);
 }
 
+KeyUpdateRetention Visibility::retain_key_updates(bool may_use_key_share) {
+  if (context_.get_options().term == 0 || context_.is_repeatable_read()) {
+    return nullptr;
+  }
+  const std::shared_ptr<PrimaryState>& state = context_.share_primary_state();
+  return may_use_key_share ? retain_both_logs(state)
+                           : retain_updates(state, state->get_key_update_log());
+}
+
+bool Visibility::may_lack_catalog_change() {
+  if (view_.dependency_lsn <= database_.get_applied_watermark().get_lsn()) {
+    return false;
+  }
+  const std::shared_ptr<PrimaryState>& state = context_.find_primary_state();
+  return state != nullptr && state->may_have_unpublished_catalog();
+}
+
+void Visibility::take_snapshot(bool is_query) {
+  if (const TransactionOptions& options = context_.get_options(); options.term != 0) {
+    view_.dependency_lsn = std::max(dependency_lsn_, database_.get_commit_lsn());
+    const auto state = context_.is_repeatable_read() && !options.is_read_only
+                           ? database_.find_primary_state(options.term)
+                           : nullptr;
+    snapshot_retention_ = state != nullptr ? retain_both_logs(state) : nullptr;
+  }
+  // Rows can wait for the first read, but names and privileges are resolved before it.
+  if (may_lack_catalog_change()) {
+    context_.get_primary_state().wait_until_visible(view_.dependency_lsn);
+  } else if (is_query && context_.is_repeatable_read()) {
+    database_.get_applied_watermark().wait_for(view_.dependency_lsn);
+  }
+  // prepare_read and restore_view change the snapshot without the catalog.
+  if (database_.is_newest_snapshot(view_.snapshot) &&
+      view_.snapshot->catalog == committed_catalog_) {
+    return check_writes_not_superseded(view_.snapshot->lsn);
+  }
+  SnapshotPtr snapshot = database_.get_snapshot();
+  check_writes_not_superseded(snapshot->lsn);
+  set_snapshot(std::move(snapshot));
+}
+
+void Visibility::check_writes_not_superseded(Lsn snapshot_lsn) {
+  WriteState* write_state = context_.find_write_state();
+  if (write_state != nullptr && write_state->get_write_set().get_write_count() > 0) {
+    context_.get_primary_state().check_not_superseded(snapshot_lsn);
+  }
+}
+
 void Visibility::begin_statement(bool is_query) {
   is_snapshot_fixed_ = context_.is_repeatable_read() && has_run_query_;
   view_.dependency_lsn = dependency_lsn_;
-  if (!is_snapshot_fixed_) {
-    if (context_.get_options().term != 0) {
-      view_.dependency_lsn = std::max(dependency_lsn_, database_.get_commit_lsn());
-    }
-    if (is_query && context_.is_repeatable_read()) {
-      database_.get_applied_watermark().wait_for(view_.dependency_lsn);
-    }
-    // prepare_read and restore_view change the snapshot without the catalog.
-    if (!database_.is_newest_snapshot(view_.snapshot) ||
-        view_.snapshot->catalog != committed_catalog_) {
-      set_snapshot(database_.get_snapshot());
-    }
+  if (!std::exchange(keeps_snapshot_, false) && !is_snapshot_fixed_) {
+    take_snapshot(is_query);
   }
   has_run_query_ |= is_query;
   WriteState* write_state = context_.find_write_state();
@@ -75,7 +129,11 @@ catalog::CatalogPtr Visibility::get_newest_catalog() {
     return snapshot_catalog;
   }
   const catalog::CatalogPtr newest = database_.get_catalog();
-  return catalog_changes_.empty() ? newest : newest->apply_changes(catalog_changes_);
+  if (catalog_changes_.empty()) {
+    return newest;
+  }
+  context_.get_primary_state().check_not_superseded();
+  return newest->apply_changes(catalog_changes_);
 }
 
 bool Visibility::is_catalog_outdated() const {
@@ -102,8 +160,20 @@ const Snapshot& Visibility::use_snapshot() {
 
 const StatementView& Visibility::prepare_read() {
   if (use_snapshot().lsn < view_.dependency_lsn && !is_snapshot_fixed_) {
-    context_.get_primary_state().wait_until_visible(view_.dependency_lsn);
-    view_.snapshot = database_.get_snapshot();
+    const PrimaryState& state = context_.get_primary_state();
+    state.wait_until_visible(view_.dependency_lsn);
+    SnapshotPtr snapshot = database_.get_snapshot();
+    if (snapshot->catalog != committed_catalog_) {
+      state.check_not_superseded(snapshot->lsn);  // The plan relies on its table locks.
+    }
+    view_.snapshot = std::move(snapshot);
+  } else if (dependency_lsn_ != kInvalidLsn && !is_snapshot_fixed_) {
+    // The snapshot can have passed the dependency with the WAL of a later term.
+    context_.get_primary_state().wait_until_visible(
+        std::min(dependency_lsn_, view_.dependency_lsn));
+  }
+  if (view_.write_count > 0) {
+    context_.get_primary_state().check_not_superseded(view_.snapshot->lsn);
   }
   return view_;
 }
@@ -131,6 +201,7 @@ void Visibility::rollback_to_savepoint(const Savepoint& savepoint) {
 void Visibility::end_transaction() {
   view_ = {};
   exported_snapshots_.clear();
+  snapshot_retention_ = nullptr;
   catalog_changes_.clear();
   catalog_ = nullptr;
   should_retain_catalog_ = false;

@@ -19,6 +19,8 @@ struct StatementView {
   Lsn dependency_lsn = kInvalidLsn;
 };
 
+using KeyUpdateRetention = std::shared_ptr<void>;
+
 // What one transaction sees: its snapshot, its catalog, and the unconfirmed commits on which it
 // depends.
 class Visibility {
@@ -27,7 +29,9 @@ class Visibility {
       : context_(context), database_(context.get_database()) {}
 
   // See Transaction.
+  [[nodiscard]] KeyUpdateRetention retain_key_updates(bool may_use_key_share);
   void begin_statement(bool is_query = true);
+  void keep_snapshot() { keeps_snapshot_ = view_.snapshot != nullptr; }
   const catalog::CatalogPtr& get_catalog();
   catalog::CatalogPtr get_newest_catalog();
 
@@ -65,6 +69,8 @@ class Visibility {
   void release_snapshot() { view_.snapshot = nullptr; }
   bool has_run_query() const { return has_run_query_; }
   bool is_snapshot_fixed() const { return is_snapshot_fixed_; }
+  // True if both key update logs reach back to the snapshot of REPEATABLE READ.
+  bool has_snapshot_retention() const { return snapshot_retention_ != nullptr; }
 
   // The snapshot's catalog, or null before the first snapshot.
   const catalog::CatalogPtr& get_committed_catalog() const { return committed_catalog_; }
@@ -83,14 +89,20 @@ class Visibility {
   void end_transaction();
 
  private:
+  void take_snapshot(bool is_query);
+  bool may_lack_catalog_change();
+  void check_writes_not_superseded(Lsn snapshot_lsn);
+
   TransactionContext& context_;
   Database& database_;
 
   StatementView view_;
   bool has_run_query_ = false;
   bool is_snapshot_fixed_ = false;
+  bool keeps_snapshot_ = false;
   bool should_retain_catalog_ = false;
   std::vector<std::shared_ptr<const ExportedSnapshot>> exported_snapshots_;
+  KeyUpdateRetention snapshot_retention_;
 
   catalog::CatalogPtr committed_catalog_;
   std::vector<catalog::Change> catalog_changes_;

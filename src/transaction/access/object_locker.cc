@@ -1,7 +1,7 @@
 #include "transaction/access/object_locker.h"
 
 #include "transaction/database.h"
-#include "transaction/write_state.h"
+#include "transaction/primary_state.h"
 
 namespace walshift::transaction {
 namespace {
@@ -82,7 +82,13 @@ bool ObjectLocker::acquire_object_lock(uint64_t object_id, LockMode mode, WaitPo
   if (outcome == LockTable::Outcome::kAcquiredAfterWait ||
       (outcome == LockTable::Outcome::kAcquired &&
        (is_catalog_outdated || mode > LockMode::kRowExclusive))) {
-    visibility_.set_snapshot(context_.get_database().get_snapshot());
+    SnapshotPtr snapshot = context_.get_database().get_snapshot();
+    // A plain reader plans again, and then needs no lock, as on a standby.
+    if (mode != LockMode::kAccessShare ||
+        context_.get_write_state().has_writes_or_explicit_locks()) {
+      context_.get_primary_state().check_not_superseded(snapshot->lsn);
+    }
+    visibility_.set_snapshot(std::move(snapshot));
   }
   return false;
 }

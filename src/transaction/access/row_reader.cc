@@ -6,15 +6,9 @@
 #include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
-<<<<<<< HEAD:src/transaction/transaction_reads.cc
 #include "transaction/primary_state.h"
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/transaction_reads.cc
-#include "transaction/workspace.h"
-=======
 #include "transaction/reservation_set.h"
 #include "transaction/value/value_source.h"
-#include "transaction/write_state.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/access/row_reader.cc
 
 namespace walshift::transaction {
 namespace {
@@ -243,29 +237,20 @@ std::unique_ptr<Scan> RowReader::open_scan(const catalog::Table& table, const Sc
       table, range);
 }
 
-<<<<<<< HEAD:src/transaction/transaction_reads.cc
-std::unique_ptr<Scan> Transaction::open_latest_scan(const catalog::Table& table,
-                                                    const ScanRange& range) {
-  const StatementView view{database_.get_snapshot(),
-                           get_workspace().get_write_set().get_write_count()};
-  primary_state_->check_not_superseded(view.snapshot->lsn);
-  return std::make_unique<MergingScan>(
-      ReadSource{database_, database_.store_, view, workspace_.get()}, table, range);
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/transaction_reads.cc
-std::unique_ptr<Scan> Transaction::open_latest_scan(const catalog::Table& table,
-                                                    const ScanRange& range) {
-  const StatementView view{database_.get_snapshot(),
-                           get_workspace().get_write_set().get_write_count()};
-  return std::make_unique<MergingScan>(
-      ReadSource{database_, database_.store_, view, workspace_.get()}, table, range);
-=======
 std::unique_ptr<Scan> RowReader::open_latest_scan(const catalog::Table& table,
                                                   const ScanRange& range) {
   visibility_.wait_for_dependencies();  // An own write can refer to their external values.
   const StatementView view{context_.get_database().get_snapshot(),
                            context_.get_write_state().get_write_set().get_write_count()};
+  context_.get_primary_state().check_not_superseded(view.snapshot->lsn);
   return create_scan(ReadSource{context_.get_database(), view, context_.find_write_state()}, table,
                      range);
+}
+
+std::unique_ptr<Scan> RowReader::open_snapshot_scan(const catalog::Table& table,
+                                                    SnapshotPtr snapshot) const {
+  const StatementView view{std::move(snapshot)};
+  return create_scan(ReadSource{context_.get_database(), view, /*write_state=*/nullptr}, table, {});
 }
 
 bool RowReader::has_latest_key(const catalog::Table& table, const catalog::Index& index,
@@ -275,8 +260,10 @@ bool RowReader::has_latest_key(const catalog::Table& table, const catalog::Index
   if (const Write* write = write_state.get_write_set().find_write(key)) {
     return write->value.has_value();
   }
-  return context_.get_database().read_newest_value(key, write_state.get_value_buffer()).has_value();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/access/row_reader.cc
+  const bool has_key =
+      context_.get_database().read_newest_value(key, write_state.get_value_buffer()).has_value();
+  context_.get_primary_state().check_not_superseded();
+  return has_key;
 }
 
 }  // namespace walshift::transaction

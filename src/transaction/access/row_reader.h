@@ -21,6 +21,9 @@ class RowReader {
   bool has_latest_key(const catalog::Table& table, const catalog::Index& index,
                       const RowValues& values);
 
+  // Reads the rows of `snapshot`, without the transaction's own writes.
+  std::unique_ptr<Scan> open_snapshot_scan(const catalog::Table& table, SnapshotPtr snapshot) const;
+
  private:
   TransactionContext& context_;
   Visibility& visibility_;

@@ -3,32 +3,13 @@
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
+#include "transaction/overlay.h"
 #include "transaction/primary_state.h"
 #include "transaction/reservation_set.h"
 #include "transaction/value/row_encoder.h"
 
 namespace walshift::transaction {
 namespace {
-
-// Returns nullopt if `index` is invalid and `values` makes its expressions fail. The build has not
-// passed such a row, so the row has no entry. Errors that a retry could avoid are rethrown.
-std::optional<IndexEntry> try_make_index_entry(const catalog::Table& table,
-                                               const catalog::Index& index, const RowValues& values,
-                                               std::string_view row_key,
-                                               IndexEvaluator* evaluator) {
-  try {
-    return make_index_entry(table, index, values, row_key, evaluator);
-  } catch (const Error& error) {
-    const SqlState state = error.get_state();
-    const bool is_caused_by_values = state.starts_with(sql_state::kDataException.substr(0, 2)) ||
-                                     state == sql_state::kProgramLimitExceeded ||
-                                     state == sql_state::kFeatureNotSupported;
-    if (index.is_valid || !is_caused_by_values) {
-      throw;
-    }
-    return std::nullopt;
-  }
-}
 
 // Reads no external value that the two rows share.
 bool changes_index_columns(const catalog::Index& index, const RowValues& old_values,
@@ -59,6 +40,17 @@ bool RowWriter::add_index_entry(const IndexEntry& entry) {
   return true;
 }
 
+// Like add_index_entry, for a key that the row at `row_key` has just received.
+bool RowWriter::add_new_index_key(const catalog::Table& table, const catalog::Index& index,
+                                  const IndexEntry& entry, std::string_view row_key) {
+  if (!entry.is_unique()) {
+    return add_index_entry(entry);
+  }
+  outdated_keys_.remove_outdated_entry(table, index, entry.key, row_key);
+  return add_index_entry(entry) &&
+         !outdated_keys_.find_missing_entry_value(table, index, entry.key, row_key);
+}
+
 void RowWriter::remove_index_entry(const IndexEntry& entry) {
   if (entry.key.empty()) {
     return;
@@ -73,6 +65,31 @@ void RowWriter::remove_index_entry(const IndexEntry& entry) {
       {.type = EntryType::kErase, .key = locked.key, .old_value = locked.value});
 }
 
+// If the key of `row` cannot be computed, scans a valid `index` for the entry, which no pending
+// write can have made, and returns an empty key if there is none. For an invalid `index` the result
+// is then nullopt.
+std::optional<IndexEntry> RowWriter::find_index_entry(const catalog::Table& table,
+                                                      const catalog::Index& index,
+                                                      const LockedRow& row) {
+  if (auto entry = try_make_index_entry(table, index, row.values, row.key,
+                                        context_.get_options().index_evaluator);
+      entry || !index.is_valid) {
+    return entry;
+  }
+  const Database& database = context_.get_database();
+  const SnapshotPtr snapshot = database.get_snapshot();
+  for (const auto entries =
+           create_iterator(database.get_store(), *snapshot, make_key_range(table, {&index}));
+       entries->is_valid(); entries->advance()) {
+    IndexEntry entry{std::string(entries->get_key()), std::string(entries->get_value().bytes)};
+    if (get_indexed_row_key(table, index, entry.key, entry.value) == row.key) {
+      return entry;
+    }
+    runtime::yield_if_due();
+  }
+  return IndexEntry();
+}
+
 // A new row id cannot exist or conflict, so it needs no lock and no read. Other transactions find
 // the row only after it is applied, or through a unique key, whose pending version needs the row's.
 LockedKey RowWriter::allocate_row_id_key(const catalog::Table& table) {
@@ -83,23 +100,44 @@ LockedKey RowWriter::allocate_row_id_key(const catalog::Table& table) {
              : LockedKey{context_.get_write_state().copy_bytes(key)};
 }
 
-void RowWriter::add_row(const catalog::Table& table, const RowValues& values, EntryType type) {
+void RowWriter::add_row(const catalog::Table& table, const RowValues& values,
+                        const catalog::Table* old_table, const TableRow* old_row) {
   context_.get_write_state().spill_if_due();
-  const bool is_rewrite = type == EntryType::kPut;
+  IndexEvaluator* evaluator = context_.get_options().index_evaluator;
+  const bool is_rewrite = old_table != nullptr;
+  const auto make_old_key = [&](const catalog::Index& index) -> std::string {
+    const catalog::Index* old_index = is_rewrite ? old_table->find_index(index.oid) : nullptr;
+    if (old_index == nullptr) {
+      return {};
+    }
+    if (is_primary_key(*old_index)) {
+      return old_row->key;
+    }
+    const auto entry =
+        try_make_index_entry(*old_table, *old_index, old_row->values, old_row->key, evaluator);
+    return entry ? entry->key : "";
+  };
   const LockedKey locked =
       table.primary_key ? keys_.lock_new_key(make_index_key(table, *table.primary_key, values))
                         : allocate_row_id_key(table);
+  if (table.primary_key && locked.key.size() > kMaxKeySize) {
+    check_key_size(locked.key, {make_old_key(*table.primary_key)});
+  }
   if (locked.value) {
-    throw_unique_violation(*visibility_.get_catalog(), context_.get_options().index_evaluator,
-                           table, table.primary_key.value(), values, is_rewrite);
+    throw_unique_violation(*visibility_.get_catalog(), evaluator, table, table.primary_key.value(),
+                           values, is_rewrite);
   }
   context_.get_write_state().get_write_set().add_write(
-      {type, table.oid, locked.key, RowEncoder(context_, table).encode_row(values)});
+      {is_rewrite ? EntryType::kPut : EntryType::kInsert, table.oid, locked.key,
+       RowEncoder(context_, table).encode_row(values)});
   for (const catalog::Index& index : table.indexes) {
-    if (!add_index_entry(make_index_entry(table, index, values, locked.key,
-                                          context_.get_options().index_evaluator))) {
-      throw_unique_violation(*visibility_.get_catalog(), context_.get_options().index_evaluator,
-                             table, index, values, is_rewrite);
+    const IndexEntry entry = make_index_entry(table, index, values, locked.key, evaluator);
+    if (entry.key.size() > kMaxKeySize) {
+      check_key_size(entry.key, {locked.key, make_old_key(index)});
+    }
+    if (!add_new_index_key(table, index, entry, locked.key)) {
+      throw_unique_violation(*visibility_.get_catalog(), evaluator, table, index, values,
+                             is_rewrite);
     }
   }
 }
@@ -107,7 +145,7 @@ void RowWriter::add_row(const catalog::Table& table, const RowValues& values, En
 void RowWriter::insert_row(const catalog::Table& table, const RowValues& values) {
   context_.check_writable("INSERT");
   publications_.track_publications();
-  add_row(table, values, EntryType::kInsert);
+  add_row(table, values, /*old_table=*/nullptr, /*old_row=*/nullptr);
 }
 
 // Returns the key and the value of `row` in the memory of the current write set.
@@ -149,8 +187,17 @@ std::string_view RowWriter::write_update(const catalog::Table& table, const Lock
                                   ? make_index_key(table, *table.primary_key, new_values)
                                   : std::string(row.key);
   if (new_key == row.key) {
+    // A change from 1 to 1.00 keeps the index key, but runs the referential actions.
+    const auto has_changed_image = [&](const catalog::Index& index) {
+      return is_referenceable(index) && changes_index_columns(index, row.values, new_values);
+    };
+    if ((table.primary_key && has_changed_image(*table.primary_key)) ||
+        std::ranges::any_of(table.indexes, has_changed_image)) {
+      keys_.lock_key(row.key, RowLockMode::kUpdate);
+    }
     write_set.add_write({EntryType::kUpdate, table.oid, old.key, new_row, old.value});
   } else {
+    check_key_size(new_key, {row.key});
     visibility_.reveal_commit(row.dependency_lsn);  // Later statements can test for the new key.
     keys_.lock_key(row.key, RowLockMode::kUpdate);
     const LockedKey locked = keys_.lock_key(new_key);
@@ -162,33 +209,43 @@ std::string_view RowWriter::write_update(const catalog::Table& table, const Lock
     write_set.add_write({EntryType::kKeyUpdate, table.oid, locked.key, new_row, old.value});
   }
   for (const catalog::Index& index : table.indexes) {
-    if (new_key == row.key && !changes_index_columns(index, row.values, new_values)) {
-      continue;
-    }
-    IndexEvaluator* evaluator = context_.get_options().index_evaluator;
-    const auto old_entry = try_make_index_entry(table, index, row.values, row.key, evaluator);
-    // A row may remain without an entry only under its old key, which the build has yet to reach.
-    const auto new_entry = !old_entry && new_key == row.key
-                               ? try_make_index_entry(table, index, new_values, new_key, evaluator)
-                               : make_index_entry(table, index, new_values, new_key, evaluator);
-    if (!new_entry || old_entry == new_entry) {
-      continue;
-    }
-    if (index.is_unique) {
-      visibility_.reveal_commit(row.dependency_lsn);
-    }
-    if (is_referenceable(index)) {
-      keys_.lock_key(row.key, RowLockMode::kUpdate);
-    }
-    if (old_entry) {
-      remove_index_entry(*old_entry);
-    }
-    if (!add_index_entry(*new_entry)) {
-      throw_unique_violation(*visibility_.get_catalog(), context_.get_options().index_evaluator,
-                             table, index, new_values);
+    if (new_key != row.key || changes_index_columns(index, row.values, new_values)) {
+      update_index_entry(table, index, row, new_key, new_values);
     }
   }
   return new_row;
+}
+
+void RowWriter::update_index_entry(const catalog::Table& table, const catalog::Index& index,
+                                   const LockedRow& row, std::string_view new_key,
+                                   const RowValues& new_values) {
+  IndexEvaluator* evaluator = context_.get_options().index_evaluator;
+  const auto old_entry = find_index_entry(table, index, row);
+  // A row may remain without an entry only under its old key, which the build has yet to reach.
+  const auto new_entry = !old_entry && new_key == row.key
+                             ? try_make_index_entry(table, index, new_values, new_key, evaluator)
+                             : make_index_entry(table, index, new_values, new_key, evaluator);
+  if (!new_entry || old_entry == new_entry) {
+    return;
+  }
+  check_key_size(new_entry->key, {row.key, old_entry ? std::string_view(old_entry->key) : ""});
+  if (index.is_unique) {
+    visibility_.reveal_commit(row.dependency_lsn);
+  }
+  if (is_referenceable(index)) {
+    keys_.lock_key(row.key, RowLockMode::kUpdate);
+  }
+  if (old_entry) {
+    remove_index_entry(*old_entry);
+  }
+  const bool keeps_key = old_entry && old_entry->key == new_entry->key;
+  if (keeps_key && new_entry->is_unique()) {
+    outdated_keys_.remove_outdated_entry(table, index, new_entry->key, new_key);
+  }
+  if (keeps_key ? !add_index_entry(*new_entry)
+                : !add_new_index_key(table, index, *new_entry, new_key)) {
+    throw_unique_violation(*visibility_.get_catalog(), evaluator, table, index, new_values);
+  }
 }
 
 void RowWriter::delete_row(const catalog::Table& table, const LockedRow& row) {
@@ -198,8 +255,7 @@ void RowWriter::delete_row(const catalog::Table& table, const LockedRow& row) {
   context_.get_write_state().get_write_set().add_write(
       {EntryType::kDelete, table.oid, old.key, std::nullopt, old.value});
   for (const catalog::Index& index : table.indexes) {
-    if (const auto entry = try_make_index_entry(table, index, row.values, row.key,
-                                                context_.get_options().index_evaluator)) {
+    if (const auto entry = find_index_entry(table, index, row)) {
       remove_index_entry(*entry);
     }
   }
@@ -223,6 +279,7 @@ Lsn RowWriter::emit_message(const LogicalMessage& message) {
     context_.get_primary_state().wait_until_visible(end_lsn);
     return end_lsn;
   }
+  context_.confirm_term();
   return wal.get_insert_watermark().get_lsn();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "transaction/access/key_locker.h"
+#include "transaction/access/outdated_keys.h"
 #include "transaction/publication_tracker.h"
 #include "transaction/record/commit_record.h"
 
@@ -12,8 +12,12 @@ struct IndexEntry;
 class RowWriter {
  public:
   RowWriter(TransactionContext& context, Visibility& visibility, PublicationTracker& publications,
-            KeyLocker& keys)
-      : context_(context), visibility_(visibility), publications_(publications), keys_(keys) {}
+            RowReader& reader, KeyLocker& keys)
+      : context_(context),
+        visibility_(visibility),
+        publications_(publications),
+        keys_(keys),
+        outdated_keys_(context, visibility, reader, keys) {}
 
   // These maintain all indexes and throw 23505. The caller checks the other constraints. delete_row
   // needs a kUpdate lock. update_row needs kNoKeyUpdate, which it upgrades if a key changes.
@@ -25,8 +29,9 @@ class RowWriter {
   // one, the current end of the WAL. A lean WAL omits messages.
   Lsn emit_message(const LogicalMessage& message);
 
-  // The other methods are for the parts of Transaction. `type` is kInsert, or kPut for a rewrite.
-  void add_row(const catalog::Table& table, const RowValues& values, EntryType type);
+  // The other methods are for the parts of Transaction. A rewrite sets `old_table` and `old_row`.
+  void add_row(const catalog::Table& table, const RowValues& values,
+               const catalog::Table* old_table, const TableRow* old_row);
   // Returns false for a duplicate.
   bool add_index_entry(const IndexEntry& entry);
   // Writes one update for each reservation of the row `stored`, and returns the resulting version.
@@ -38,12 +43,20 @@ class RowWriter {
   std::string_view write_update(const catalog::Table& table, const LockedKey& old,
                                 const LockedRow& row, const RowValues& new_values);
   LockedKey allocate_row_id_key(const catalog::Table& table);
+  void update_index_entry(const catalog::Table& table, const catalog::Index& index,
+                          const LockedRow& row, std::string_view new_key,
+                          const RowValues& new_values);
+  bool add_new_index_key(const catalog::Table& table, const catalog::Index& index,
+                         const IndexEntry& entry, std::string_view row_key);
   void remove_index_entry(const IndexEntry& entry);
+  std::optional<IndexEntry> find_index_entry(const catalog::Table& table,
+                                             const catalog::Index& index, const LockedRow& row);
 
   TransactionContext& context_;
   Visibility& visibility_;
   PublicationTracker& publications_;
   KeyLocker& keys_;
+  OutdatedKeyResolver outdated_keys_;
 };
 
 }  // namespace walshift::transaction

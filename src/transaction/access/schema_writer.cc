@@ -60,8 +60,10 @@ void SchemaWriter::build_index(const catalog::Table& table, const catalog::Index
   const auto scan = reader_.open_latest_scan(table);
   for (TableRow row; scan->read_row(row);) {
     context_.get_write_state().spill_if_due();
-    if (!writer_.add_index_entry(make_index_entry(table, index, row.values, row.key,
-                                                  context_.get_options().index_evaluator))) {
+    const IndexEntry entry =
+        make_index_entry(table, index, row.values, row.key, context_.get_options().index_evaluator);
+    check_key_size(entry.key, {row.key});
+    if (!writer_.add_index_entry(entry)) {
       throw_unique_violation(*visibility_.get_catalog(), context_.get_options().index_evaluator,
                              table, index, row.values, /*is_index_build=*/true);
     }
@@ -70,8 +72,11 @@ void SchemaWriter::build_index(const catalog::Table& table, const catalog::Index
 
 std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& table,
                                                         const catalog::Index& index,
-                                                        const std::string& first_key) {
+                                                        const std::string& first_key,
+                                                        bool skips_conflicts) {
   context_.get_primary_state().wait_while_backlogged();
+  context_.get_write_state().begin_backfill();
+  IndexEvaluator* evaluator = context_.get_options().index_evaluator;
   const auto scan = reader_.open_latest_scan(table, {.first_key = first_key});
   size_t row_count = 0;
   for (TableRow row; scan->read_row(row); ++row_count) {
@@ -90,31 +95,70 @@ std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& ta
     }
     row.values = keys_.decode_locked_row(table, *locked).values;
     const IndexEntry entry =
-        make_index_entry(table, index, row.values, row.key, context_.get_options().index_evaluator);
+        skips_conflicts ? try_make_index_entry(table, index, row.values, row.key, evaluator)
+                              .value_or(IndexEntry())
+                        : make_index_entry(table, index, row.values, row.key, evaluator);
     if (entry.is_unique()) {
-      const auto locked_entry = keys_.try_lock_key(entry.key, should_wait);
+      const auto locked_entry = keys_.try_lock_key(entry.key, /*should_wait=*/false);
       if (!locked_entry) {
+        if (should_wait) {
+          keys_.release_lock(locked->new_lock);
+          keys_.release_lock(keys_.lock_key(entry.key).new_lock);
+        }
         return row.key;
       }
       if (locked_entry->value == entry.value) {
         continue;
       }
     }
+    if (index.replaced_oid == kInvalidOid) {
+      check_key_size(entry.key, {row.key});
+    }
     if (!writer_.add_index_entry(entry)) {
-      throw_unique_violation(*visibility_.get_catalog(), context_.get_options().index_evaluator,
-                             table, index, row.values, /*is_index_build=*/true);
+      if (!skips_conflicts) {
+        throw_unique_violation(*visibility_.get_catalog(), evaluator, table, index, row.values,
+                               /*is_index_build=*/true);
+      }
+      context_.get_primary_state().get_missing_key_filter().add_key(entry.key);
     }
   }
   return std::nullopt;
+}
+
+bool SchemaWriter::verify_index(const catalog::Table& table, const catalog::Index& index) {
+  const auto scan = reader_.open_scan(table);
+  const storage::Store& store = context_.get_database().get_store();
+  const Snapshot& snapshot = *visibility_.get_view().snapshot;
+  int64_t entry_count = 0;
+  std::string value;
+  for (TableRow row; scan->read_row(row);) {
+    const auto entry = try_make_index_entry(table, index, row.values, row.key,
+                                            context_.get_options().index_evaluator);
+    if (entry && entry->key.empty()) {
+      continue;
+    }
+    if (!entry || !read_value(store, snapshot, entry->key, value) || value != entry->value) {
+      return false;
+    }
+    ++entry_count;
+  }
+  for (const auto entries = create_iterator(store, snapshot, make_key_range(table, {&index}));
+       entries->is_valid(); entries->advance()) {
+    --entry_count;
+    runtime::yield_if_due();
+  }
+  return entry_count == 0;
 }
 
 void SchemaWriter::rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,
                                  const std::function<void(RowValues&)>& convert_row) {
   prepare_change("ALTER TABLE");
   const auto scan = reader_.open_latest_scan(old_table);
+  RowValues values;
   for (TableRow row; scan->read_row(row);) {
-    convert_row(row.values);
-    writer_.add_row(new_table, row.values, EntryType::kPut);
+    values = row.values;
+    convert_row(values);
+    writer_.add_row(new_table, values, &old_table, &row);
   }
   StatementView view = visibility_.get_view();
   view.write_count = context_.get_write_state().get_write_set().get_write_count();

@@ -32,10 +32,15 @@ class SchemaWriter {
   void build_index(const catalog::Table& table, const catalog::Index& index);
 
   // Locks some rows of `table`, from the key `first_key` on, and adds them to the invalid `index`.
-  // Returns the key at which to continue, or nullopt after the last row. Throws 23505.
+  // Returns the key at which to continue, or nullopt after the last row. Throws 23505, unless
+  // `skips_conflicts` omits the rows that the index rejects.
   std::optional<std::string> backfill_index(const catalog::Table& table,
                                             const catalog::Index& index,
-                                            const std::string& first_key);
+                                            const std::string& first_key, bool skips_conflicts);
+
+  // Returns whether the secondary `index` has exactly the entries of the snapshot's rows. The
+  // transaction must not have written `table`.
+  bool verify_index(const catalog::Table& table, const catalog::Index& index);
 
   // Copies each row, changed by `convert_row`, to `new_table`, whose storage ids are all new.
   // Consumers see no changes. Needs the kAccessExclusive lock. Throws 23505.

@@ -54,4 +54,10 @@ CounterPosition SequenceAccess::read_position(const catalog::Sequence& sequence)
   return {std::clamp(value, sequence.minimum_value, sequence.maximum_value), is_called};
 }
 
+void SequenceAccess::copy_position(const catalog::Sequence& source,
+                                   const catalog::Sequence& target) {
+  Counters& counters = context_.get_primary_state().get_counters();
+  counters.set_position(target, counters.get_position(source));
+}
+
 }  // namespace walshift::transaction

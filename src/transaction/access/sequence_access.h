@@ -18,6 +18,8 @@ class SequenceAccess {
   // A standby returns the position from which it would continue as primary. A concurrent RESTART or
   // DROP invalidates the result, because it removes the counter.
   CounterPosition read_position(const catalog::Sequence& sequence);
+  // Starts the new counter of `target` at the position of `source`, which the caller locks.
+  void copy_position(const catalog::Sequence& source, const catalog::Sequence& target);
 
  private:
   const catalog::Sequence& lock_sequence(const catalog::Sequence& sequence,

@@ -13,8 +13,8 @@ Applier::Applier(storage::Store& store, catalog::History& history)
     : store_(store),
       history_(history),
       stored_lsn_(store.get_applied_lsn()),
-<<<<<<< HEAD
-      stager_(store, batch_) {
+      values_(store, batch_),
+      stager_(store, batch_, values_) {
   history_.set_change_reader([&store](Lsn lsn) {
     runtime::yield_if_due(runtime::Interrupts::kNone);
     std::string changes;
@@ -22,12 +22,6 @@ Applier::Applier(storage::Store& store, catalog::History& history)
                ? std::optional(std::move(changes))
                : std::nullopt;
   });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      stager_(store, batch_) {
-=======
-      values_(store, batch_),
-      stager_(store, batch_, values_) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   std::string encoded_history;
   if (store_.read_value(nullptr, make_system_key(SystemKey::kCatalogHistory), encoded_history)) {
     history_.restore(encoded_history);

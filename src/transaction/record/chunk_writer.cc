@@ -56,15 +56,8 @@ class ChunkWriter {
     // The drain writes the staged mutations once more, when it is too late to abort.
     appended_size_ += payload.size();
     if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {
-<<<<<<< HEAD
       runtime::run_blocking(
           [&] { state_.get_spill_directory().check_commit_disk_space(appended_size_); });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      runtime::run_blocking([&] { state_.get_spill_directory().check_disk_space(appended_size_); });
-=======
-      runtime::run_blocking([&] { state_.get_spill_directory().check_disk_space(appended_size_); });
-      state_.get_spill_directory().check_standby_space(appended_size_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       checked_size_ = appended_size_;
     }
     const Lsn end_lsn = *state_.append_record(wal::RecordType::kChunk, payload);

@@ -61,13 +61,9 @@ std::optional<storage::MutationType> get_mutation_type(EntryType type) {
     case EntryType::kFirstPublications:
     case EntryType::kLaterPublications:
     case EntryType::kSessionTag:
-<<<<<<< HEAD
     case EntryType::kWritePublications:
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
     case EntryType::kPutValue:
     case EntryType::kRetireValue:
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
       break;
   }
   return std::nullopt;

@@ -43,25 +43,22 @@ enum class EntryType : uint8_t {
   kTruncate,   // value (see decode_truncation)
   kMessage,    // value (see decode_message)
 
-  // From format 2. The value has all publications for the entries after it. The first kind directly
-  // follows the header. Without it the second kind has no effect, and
+  // From format 2. The value (catalog::encode_changes) has all publications for the entries after
+  // it. The first kind directly follows the header. Without it the second kind has no effect, and
   // the publications of the commit apply.
-  kFirstPublications,  // value (see first_publications.h)
-  kLaterPublications,  // value (catalog::encode_changes)
+  kFirstPublications,
+  kLaterPublications,
 
   // From format 2, in both kinds of record, before all other entries. Its value is opaque here, and
   // CommitRecordReader::read_entry omits it.
   kSessionTag,
 
-<<<<<<< HEAD
   // From format 3, in place of kFirstPublications.
   kWritePublications,  // value (see decode_write_publications)
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
-  // From format 2, in both kinds of record. See apply/value_reclaimer.h.
+
+  // From format 4, in both kinds of record. See apply/value_reclaimer.h.
   kPutValue,     // key, value (an external value); precedes the row that references it
   kRetireValue,  // key, value (the external value's size, a varint)
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 };
 
 // Returns nullopt for an entry that changes no row, index entry or counter.
@@ -92,7 +89,6 @@ struct LogicalMessage {
   std::string_view content;
 };
 
-<<<<<<< HEAD
 // The publications at a transaction's first write (journal/publications-of-open-writes.md).
 struct WritePublications {
   Lsn write_lsn = kInvalidLsn;  // The end of the committed WAL at that write.
@@ -100,11 +96,9 @@ struct WritePublications {
   bool has_later_slot = false;
   std::string_view encoded_changes;  // From catalog::encode_changes.
 };
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+
 // Returns zeros unless `record` commits a rich transaction.
 CommitHeader read_commit_header(const wal::Record& record);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 void encode_header(const CommitHeader& header, std::string& output);
 void encode_entry(const Entry& entry, std::string& output);

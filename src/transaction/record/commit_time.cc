@@ -72,7 +72,7 @@ WallTime read_sampled_commit_time(const storage::Store& store) {
 std::optional<Lsn> append_lean_transaction(TermLog& log, std::string& payload) {
   const wal::Wal& wal = log.get_wal();
   if (!wal.needs_commit_times()) {
-    if (wal.get_cluster_version() >= kFormatVersion2) {
+    if (wal.get_cluster_version() >= kFormatVersion4) {
       sample_commit_time(payload);
     }
     return log.append_record(wal::RecordType::kLeanTransaction, payload);
@@ -99,7 +99,7 @@ std::optional<Lsn> append_lean_transaction(TermLog& log, std::string& payload) {
 }
 
 Lsn append_lean_commit(TermLog& log, std::string_view payload) {
-  if (log.get_wal().get_cluster_version() >= kFormatVersion2) {
+  if (log.get_wal().get_cluster_version() >= kFormatVersion4) {
     append_time_record(log);
   }
   return *log.append_record(wal::RecordType::kCommit, payload);

@@ -36,7 +36,7 @@ std::string_view RowEncoder::encode_row(const types::Row& values, std::string_vi
   if (!types::has_value_references(old_row)) [[likely]] {
     types::append_row(buffer, values);
     return buffer.size() <= types::kMaxInlineRowSize ||
-                   context_.get_database().get_cluster_version() < kFormatVersion2
+                   context_.get_database().get_cluster_version() < kFormatVersion4
                ? write_state_.copy_bytes(buffer)
                : encode_wide_row(values, old_values, References(values.size()));
   }
