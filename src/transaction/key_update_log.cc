@@ -155,28 +155,22 @@ size_t KeyUpdateLog::get_memory_size() const {
 }
 
 void KeyUpdateLog::add_spill(std::shared_ptr<const Spill> spill, Lsn commit_lsn) {
-<<<<<<< HEAD
   if (!spill->may_have_key_updates(kind_)) {
     return;
   }
-  const std::lock_guard guard(mutex_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard guard(mutex_);
-=======
   const LockGuard guard(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   spills_.emplace(commit_lsn, std::move(spill));
   discard_unneeded_updates();  // The commit can be visible already.
 }
 
 bool KeyUpdateLog::has_spill(Lsn commit_lsn) const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return spills_.contains(commit_lsn);
 }
 
 // The spill stays until the run has all its updates, so a reader misses none.
 void KeyUpdateLog::compact_spill(Lsn commit_lsn) {
-  std::unique_lock lock(mutex_);
+  const LockGuard guard(mutex_);
   if (!spills_.contains(commit_lsn)) {
     return;
   }
@@ -184,21 +178,22 @@ void KeyUpdateLog::compact_spill(Lsn commit_lsn) {
   std::shared_ptr<Run> run = find_open_run();
   try {
     if (run == nullptr) {
-      lock.unlock();
-      runtime::run_blocking([&] { run = std::make_shared<Run>(directory_); });
-      lock.lock();
+      {
+        const UnlockGuard unlock(mutex_);
+        runtime::run_blocking([&] { run = std::make_shared<Run>(directory_); });
+      }
       runs_.push_back(run);
     }
     run->add_commit(commit_lsn);
-    lock.unlock();
-    copy_spilled_updates(*spill, commit_lsn, *run);
-    lock.lock();
+    {
+      const UnlockGuard unlock(mutex_);
+      copy_spilled_updates(*spill, commit_lsn, *run);
+    }
     spills_.erase(commit_lsn);
   } catch (const Error& error) {
     log_warning("keeping the spill file of the commit at LSN {} for older snapshots: {}",
                 format_lsn(commit_lsn), error.what());
     if (run != nullptr) {
-      lock.lock();
       run->has_failed = true;
     }
   }
@@ -255,15 +250,14 @@ std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& l
   return next_location;
 }
 
-<<<<<<< HEAD
 Lsn KeyUpdateLog::add_reader() {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   ++reader_counts_[snapshot_lsn_];
   return snapshot_lsn_;
 }
 
 void KeyUpdateLog::remove_reader(Lsn lsn) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   if (const auto entry = reader_counts_.find(lsn); --entry->second == 0) {
     reader_counts_.erase(entry);
     discard_unneeded_updates();
@@ -271,7 +265,7 @@ void KeyUpdateLog::remove_reader(Lsn lsn) {
 }
 
 void KeyUpdateLog::discard_updates(Lsn snapshot_lsn) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   snapshot_lsn_ = snapshot_lsn;
   discard_unneeded_updates();
 }
@@ -279,13 +273,6 @@ void KeyUpdateLog::discard_updates(Lsn snapshot_lsn) {
 void KeyUpdateLog::discard_unneeded_updates() {
   const Lsn oldest_snapshot_lsn =
       reader_counts_.empty() ? snapshot_lsn_ : reader_counts_.begin()->first;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void KeyUpdateLog::discard_updates(Lsn oldest_snapshot_lsn) {
-  const std::lock_guard guard(mutex_);
-=======
-void KeyUpdateLog::discard_updates(Lsn oldest_snapshot_lsn) {
-  const LockGuard guard(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   spills_.erase(spills_.begin(), spills_.upper_bound(oldest_snapshot_lsn));
   if (is_moving_) {
     return;

@@ -72,7 +72,7 @@ class KeyUpdateLog {
   using UpdateMap = std::map<RowLocation, std::string>;  // (old key, commit LSN) to new key.
 
   void move_oldest_updates_to_disk() REQUIRES(mutex_);
-  void copy_spilled_updates(const Spill& spill, Lsn commit_lsn, Run& run) EXCLUDES(mutex_);
+  void copy_spilled_updates(const Spill& spill, Lsn commit_lsn, Run& run);
   std::shared_ptr<Run> find_open_run() const REQUIRES(mutex_);
   void erase_oldest_update() REQUIRES(mutex_);
   void discard_unneeded_updates() REQUIRES(mutex_);

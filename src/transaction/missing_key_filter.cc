@@ -23,7 +23,7 @@ std::array<size_t, kHashCount> compute_bit_indexes(std::string_view key) {
 }  // namespace
 
 void MissingKeyFilter::add_key(std::string_view key) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   bits_.resize(kBitCount);
   for (const size_t index : compute_bit_indexes(key)) {
     bits_[index] = true;
@@ -31,18 +31,18 @@ void MissingKeyFilter::add_key(std::string_view key) {
 }
 
 bool MissingKeyFilter::may_contain_key(std::string_view key) const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return !bits_.empty() &&
          std::ranges::all_of(compute_bit_indexes(key), [&](size_t index) { return bits_[index]; });
 }
 
 void MissingKeyFilter::mark_index_scanned(catalog::StorageId storage_id) {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   scanned_storage_ids_.insert(storage_id);
 }
 
 bool MissingKeyFilter::is_index_scanned(catalog::StorageId storage_id) const {
-  const std::lock_guard guard(mutex_);
+  const LockGuard guard(mutex_);
   return scanned_storage_ids_.contains(storage_id);
 }
 

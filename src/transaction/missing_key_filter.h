@@ -1,11 +1,11 @@
 #pragma once
 
-#include <mutex>
 #include <set>
 #include <string_view>
 #include <vector>
 
 #include "catalog/objects.h"
+#include "common/mutex.h"
 
 namespace walshift::transaction {
 
@@ -22,9 +22,9 @@ class MissingKeyFilter {
   bool is_index_scanned(catalog::StorageId storage_id) const;
 
  private:
-  mutable std::mutex mutex_;
-  std::vector<bool> bits_;  // Empty until the first key.
-  std::set<catalog::StorageId> scanned_storage_ids_;
+  mutable Mutex mutex_;
+  std::vector<bool> bits_ GUARDED_BY(mutex_);  // Empty until the first key.
+  std::set<catalog::StorageId> scanned_storage_ids_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::transaction

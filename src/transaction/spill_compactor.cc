@@ -14,7 +14,7 @@ void SpillCompactor::add_commit(std::shared_ptr<PrimaryState> state, Lsn commit_
     return;
   }
   const size_t max_queue_length = std::min<size_t>(8, get_max_spill_file_count() / 4);
-  std::unique_lock lock(mutex_);
+  UniqueLock lock(mutex_);
   commits_.push_back({std::move(state), commit_lsn});
   const uint64_t added_count = started_count_ + commits_.size();
   queue_changed_.notify_all();
@@ -23,8 +23,8 @@ void SpillCompactor::add_commit(std::shared_ptr<PrimaryState> state, Lsn commit_
       worker_.emplace("spill-compactor", [this] { compact_spills(); });
     }
     queue_changed_.wait_until(
-        lock, [&] { return added_count <= started_count_ + max_queue_length; }, kNoDeadline,
-        runtime::Interrupts::kFatalOnly);
+        lock, [&]() REQUIRES(mutex_) { return added_count <= started_count_ + max_queue_length; },
+        kNoDeadline, runtime::Interrupts::kFatalOnly);
   } catch (const Error& error) {
     if (!error.is_fatal()) {
       log_warning("{}; the spill file of the commit at LSN {} remains until the next attempt",
@@ -36,8 +36,8 @@ void SpillCompactor::add_commit(std::shared_ptr<PrimaryState> state, Lsn commit_
 void SpillCompactor::compact_spills() {
   while (true) {
     runtime::check_interrupts();
-    std::unique_lock lock(mutex_);
-    queue_changed_.wait_until(lock, [this] { return !commits_.empty(); });
+    UniqueLock lock(mutex_);
+    queue_changed_.wait_until(lock, [this]() REQUIRES(mutex_) { return !commits_.empty(); });
     const Commit commit = std::move(commits_.front());
     commits_.pop_front();
     ++started_count_;

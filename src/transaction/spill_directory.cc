@@ -78,9 +78,8 @@ void SpillDirectory::discard_file(File file) {
   });
 }
 
-<<<<<<< HEAD
 std::shared_ptr<storage::TemporaryStore> SpillDirectory::acquire_index() {
-  const std::lock_guard guard(index_mutex_);
+  const LockGuard guard(index_mutex_);
   if (index_ != nullptr) {
     try {
       index_->put_items({});  // After a failed flush, RocksDB refuses every write.
@@ -89,13 +88,6 @@ std::shared_ptr<storage::TemporaryStore> SpillDirectory::acquire_index() {
       index_.reset();
     }
   }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-storage::TemporaryStore& SpillDirectory::acquire_index() {
-  const std::lock_guard guard(index_mutex_);
-=======
-storage::TemporaryStore& SpillDirectory::acquire_index() {
-  const LockGuard guard(index_mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (index_ == nullptr) {
     index_ = std::make_shared<storage::TemporaryStore>(options_.directory /
                                                        std::to_string(allocate_id()));
@@ -103,45 +95,21 @@ storage::TemporaryStore& SpillDirectory::acquire_index() {
   return index_;
 }
 
-<<<<<<< HEAD
 void SpillDirectory::release_index(std::shared_ptr<storage::TemporaryStore> index,
                                    storage::KeyRange range) {
   add_job([index = std::move(index), range = std::move(range)] { index->erase_range(range); });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-void SpillDirectory::release_index(storage::KeyRange range) {
-  add_job([this, range = std::move(range)] {
-    const std::lock_guard guard(index_mutex_);
-    --index_user_count_;
-    index_->erase_range(range);
-  });
-=======
-void SpillDirectory::release_index(storage::KeyRange range) {
-  add_job([this, range = std::move(range)] {
-    const LockGuard guard(index_mutex_);
-    --index_user_count_;
-    index_->erase_range(range);
-  });
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void SpillDirectory::add_job(std::function<void()> job) {
   const LockGuard guard(job_mutex_);
   jobs_.push_back(std::move(job));
   job_added_.notify_all();
-<<<<<<< HEAD
   try {
     if (!worker_) {
-      worker_.emplace("spill-cleanup", [this] { run_jobs(); });
+      worker_.emplace("spill", [this] { run_jobs(); });
     }
   } catch (const Error& error) {
     log_warning("{}; spill files remain until the next attempt", error.what());
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (!worker_) {
-    worker_.emplace("spill-cleanup", [this] { run_jobs(); });
-=======
-  if (!worker_) {
-    worker_.emplace("spill", [this] { run_jobs(); });
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   }
 }
 
@@ -153,13 +121,7 @@ void SpillDirectory::run_jobs() {
             lock, [this]() REQUIRES(job_mutex_) { return !jobs_.empty(); }, deadline)) {
       lock.unlock();
       deadline = kNoDeadline;
-<<<<<<< HEAD
-      if (const std::lock_guard guard(index_mutex_); index_.use_count() == 1) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      if (const std::lock_guard guard(index_mutex_); index_user_count_ == 0) {
-=======
-      if (const LockGuard guard(index_mutex_); index_user_count_ == 0) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+      if (const LockGuard guard(index_mutex_); index_.use_count() == 1) {
         index_.reset();
       }
       continue;

@@ -125,7 +125,7 @@ SpillIndex::SpillIndex(SpillDirectory& directory)
     : directory_(directory),
       prefix_(allocate_index_prefix(directory)),
       store_(directory.acquire_index()),
-      buffer_(std::make_shared<IndexWriteBuffer>(store_)) {}
+      buffer_(std::make_shared<IndexWriteBuffer>(*store_)) {}
 
 SpillIndex::~SpillIndex() {
   directory_.release_index(std::move(store_), storage::make_prefix_range(prefix_));
@@ -185,20 +185,12 @@ void SpillIndex::put_items(std::span<const Item> items) {
     }
     items = {end, items.end()};
   }
-<<<<<<< HEAD
-  store_->put_items(entries);
-  const std::lock_guard guard(mutex_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  store_.put_items(entries);
-  const std::lock_guard guard(mutex_);
-=======
   entries.insert(entries.begin(), std::move_iterator(blocks.begin()),
                  std::move_iterator(blocks.end()));
   buffer_->flush();
   buffer_->set_entries(std::move(entries));
   directory_.add_job([buffer = buffer_] { buffer->flush(); });
   const LockGuard guard(mutex_);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   for (const auto& [storage_id, addition] : additions) {
     Partition& partition = partitions_[storage_id];
     filter_single_items(addition.single_items);
@@ -226,22 +218,10 @@ bool SpillIndex::read_value(std::string_view key, std::string& value) const {
     block_key = block_prefix_ + *std::ranges::lower_bound(partition.last_block_keys, key);
   }
   lock.unlock();
-<<<<<<< HEAD
-  if (may_be_single && store_->read_value(std::string(single_prefix_).append(key), value)) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (may_be_single && store_.read_value(std::string(single_prefix_).append(key), value)) {
-=======
   if (may_be_single && buffer_->read_value(std::string(single_prefix_).append(key), value)) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     return true;
   }
-<<<<<<< HEAD
-  if (std::string block; !block_key.empty() && store_->read_value(block_key, block)) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if (std::string block; !block_key.empty() && store_.read_value(block_key, block)) {
-=======
   if (std::string block; !block_key.empty() && buffer_->read_value(block_key, block)) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     for (ByteReader reader(block); !reader.is_at_end();) {
       if (const auto item = BlockItem::decode(reader); item.key >= key) {
         value = item.value;

@@ -69,7 +69,7 @@ class SpillIndex {
   const std::string single_prefix_ = prefix_ + 's';  // Precedes a key.
   const std::string block_prefix_ = prefix_ + 'b';   // Precedes the last key of a block.
   std::shared_ptr<storage::TemporaryStore> store_;
-  std::shared_ptr<IndexWriteBuffer> buffer_;
+  const std::shared_ptr<IndexWriteBuffer> buffer_;
   MemoryReservation reservation_;  // For last_block_keys.
 
   mutable Mutex mutex_;

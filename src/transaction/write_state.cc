@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "common/cache_line.h"
+#include "transaction/key_update_log.h"
 #include "transaction/keys.h"
 #include "transaction/reservation_set.h"
 
@@ -92,42 +93,10 @@ LockTable::AcquireResult WriteState::acquire_lock_after_spill(std::string_view k
 LockTable::AcquireResult WriteState::acquire_key_lock(std::string_view key, LockRequest& request,
                                                       LockTable::AcquireOptions options) {
   while (true) {
-<<<<<<< HEAD:src/transaction/workspace.cc
-    if (unused_request_ == nullptr) {
-      unused_request_ = create_request(write_set_->get_arena(), *owner_, mode);
-    }
-    unused_request_->mode = mode;
-    unused_request_->write_count = write_set_->get_write_count();
-    unused_request_->is_rechecked_after_write = rechecks_after_writes_;
-    unused_request_->is_internal =
-        is_backfill_ && mode == static_cast<LockMode>(RowLockMode::kShare);
-    const LockTable::AcquireResult result =
-        spill_ == nullptr ? lock_table_.acquire_lock(key, *unused_request_, options)
-                          : acquire_lock_after_spill(key, *unused_request_, options);
-    if (unused_request_->entry == nullptr) {
-      return result;
-    }
-    key_locks_.push_back(std::exchange(unused_request_, nullptr));
-    if (spilled_locks.is_empty()) [[likely]] {
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/workspace.cc
-    if (unused_request_ == nullptr) {
-      unused_request_ = create_request(write_set_->get_arena(), *owner_, mode);
-    }
-    unused_request_->mode = mode;
-    const LockTable::AcquireResult result =
-        spill_ == nullptr ? lock_table_.acquire_lock(key, *unused_request_, options)
-                          : acquire_lock_after_spill(key, *unused_request_, options);
-    if (unused_request_->entry == nullptr) {
-      return result;
-    }
-    key_locks_.push_back(std::exchange(unused_request_, nullptr));
-    if (spilled_locks.is_empty()) [[likely]] {
-=======
     const LockTable::AcquireResult result = spill_ == nullptr
                                                 ? lock_table_.acquire_lock(key, request, options)
                                                 : acquire_lock_after_spill(key, request, options);
     if (request.entry == nullptr || spilled_locks_.is_empty()) [[likely]] {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/write_state.cc
       return result;
     }
     absl::Cleanup release_key = [&] { lock_table_.release_lock(request); };
@@ -141,44 +110,19 @@ LockTable::AcquireResult WriteState::acquire_key_lock(std::string_view key, Lock
     if (!options.should_wait) {
       return {Outcome::kUnavailable};
     }
-<<<<<<< HEAD:src/transaction/workspace.cc
-    unused_request_->mode = LockMode::kShare;
-    if (lock_table_.acquire_lock(*wait_key, *unused_request_, options).outcome ==
+    LockRequest spill_request{owner_.get(), LockMode::kShare};
+    if (lock_table_.acquire_lock(*wait_key, spill_request, options).outcome ==
         Outcome::kUnavailable) {
       return {Outcome::kUnavailable};
     }
-    lock_table_.release_lock(*unused_request_);
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/workspace.cc
-    unused_request_->mode = LockMode::kShare;
-    lock_table_.acquire_lock(*wait_key, *unused_request_, options);
-    lock_table_.release_lock(*unused_request_);
-=======
-    LockRequest spill_request{owner_.get(), LockMode::kShare};
-    lock_table_.acquire_lock(*wait_key, spill_request, options);
     lock_table_.release_lock(spill_request);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/write_state.cc
   }
 }
 
-<<<<<<< HEAD:src/transaction/workspace.cc
-std::optional<Workspace::KeyLock> Workspace::lock_key(std::string_view key, bool should_wait,
-                                                      TimePoint deadline, RowLockMode mode,
-                                                      const std::function<bool()>* is_obsolete) {
-  const auto [outcome, pending_version] = acquire_key_lock(key, static_cast<LockMode>(mode),
-                                                           {.should_wait = should_wait,
-                                                            .deadline = deadline,
-                                                            .value_buffer = &value_buffer_,
-                                                            .is_waiting = is_waiting_,
-                                                            .is_obsolete = is_obsolete});
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/workspace.cc
-std::optional<Workspace::KeyLock> Workspace::lock_key(std::string_view key, bool should_wait,
-                                                      TimePoint deadline, RowLockMode mode) {
-  const auto [outcome, pending_version] = acquire_key_lock(
-      key, static_cast<LockMode>(mode), {should_wait, deadline, &value_buffer_, is_waiting_});
-=======
 std::optional<WriteState::KeyLock> WriteState::lock_key(std::string_view key, Oid table_oid,
                                                         bool should_wait, TimePoint deadline,
-                                                        RowLockMode mode) {
+                                                        RowLockMode mode,
+                                                        const std::function<bool()>* is_obsolete) {
   if (unused_request_ == nullptr) {
     unused_request_ = create_request(write_set_->get_arena(), *owner_, {});
   }
@@ -191,9 +135,16 @@ std::optional<WriteState::KeyLock> WriteState::lock_key(std::string_view key, Oi
     }
   }
   request->mode = static_cast<LockMode>(mode);
-  const auto [outcome, pending_version] = acquire_key_lock(
-      key, *request, {should_wait, deadline, &value_buffer_, is_waiting_, table_oid});
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/write_state.cc
+  request->write_count = write_set_->get_write_count();
+  request->is_rechecked_after_write = rechecks_after_writes_;
+  request->is_internal = is_backfill_ && mode == RowLockMode::kShare;
+  const auto [outcome, pending_version] = acquire_key_lock(key, *request,
+                                                           {.should_wait = should_wait,
+                                                            .deadline = deadline,
+                                                            .value_buffer = &value_buffer_,
+                                                            .is_waiting = is_waiting_,
+                                                            .object_oid = table_oid,
+                                                            .is_obsolete = is_obsolete});
   if (outcome == Outcome::kUnavailable) {
     return std::nullopt;
   }
@@ -295,25 +246,19 @@ Outcome WriteState::acquire_object_lock(std::string_view key, std::optional<uint
   return outcome;
 }
 
-<<<<<<< HEAD:src/transaction/workspace.cc
-bool Workspace::has_writes_or_explicit_locks() const {
+bool WriteState::has_writes_or_explicit_locks() const {
   return write_set_->get_write_count() > 0 || spilled_lock_count_ + key_locks_.size() > 0 ||
          std::ranges::any_of(object_locks_, [](const ObjectLock& lock) {
            return !lock.object_id || lock.request->mode > LockMode::kRowExclusive;
          });
 }
 
-Savepoint Workspace::create_savepoint() const {
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/workspace.cc
-Savepoint Workspace::create_savepoint() const {
-=======
 void WriteState::add_object_lock(ObjectLock lock) {
   object_locks_.push_back(std::move(lock));
   object_lock_memory_.add_bytes(kLockSize, "table and advisory locks");
 }
 
 Savepoint WriteState::create_savepoint() const {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/write_state.cc
   return {write_set_->get_write_count(), spilled_lock_count_ + key_locks_.size(),
           object_locks_.size()};
 }
@@ -403,7 +348,7 @@ void WriteState::spill_memory() {
   next_check_size_ = kMinThresholdSize;
 }
 
-void WriteState::release_written_keys(Lsn commit_lsn) {
+void WriteState::release_written_keys(Lsn commit_lsn, KeyUpdateLog& exclusive_update_log) {
   if (reservations_ != nullptr) {
     reservations_->mark_committed(commit_lsn);
   }
@@ -417,7 +362,7 @@ void WriteState::release_written_keys(Lsn commit_lsn) {
       const bool changes_existence =
           write->value.has_value() != write_set_->get_original_value(*write).has_value();
       if (write->is_exclusive_update(lock->mode, lock->write_count)) {
-        state_.get_exclusive_update_log().add_update({write->key, write->key}, commit_lsn);
+        exclusive_update_log.add_update({write->key, write->key}, commit_lsn);
       }
       lock_table_.release_lock_early(
           *lock, {commit_lsn, write->value, changes_existence ? commit_lsn : kInvalidLsn});

@@ -14,6 +14,7 @@
 
 namespace walshift::transaction {
 
+class KeyUpdateLog;
 class ReservationSet;
 struct ReservedUpdate;
 
@@ -94,7 +95,7 @@ class WriteState {
 
   // Early lock release. A key that was locked but not written has no version that would make the
   // next holder depend on this commit, so it stays locked. So does a spilled key.
-  void release_written_keys(Lsn commit_lsn);
+  void release_written_keys(Lsn commit_lsn, KeyUpdateLog& exclusive_update_log);
 
   // For a transaction that resumes on another core.
   void prefetch_state() const;

@@ -1,12 +1,8 @@
 #include "sql/executor/modify.h"
 
-<<<<<<< HEAD
 #include <algorithm>
 
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
 #include "common/activity_counters.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/update_reserver.h"
@@ -150,16 +146,10 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
   for (const Oid index_oid : on_conflict.arbiter_index_oids) {
     const catalog::Index& index = *table_.find_index(index_oid);
     if (on_conflict.assignments.empty()) {
-<<<<<<< HEAD
-      if (transaction_.has_conflicting_row(table_, index, new_values_)) {
+      if (transaction_.get_row_locker().has_conflicting_row(table_, index, new_values_)) {
         if (index_oid != on_conflict.arbiter_index_oids.front()) {
           transaction_.rollback_to_savepoint(savepoint);  // Unlocks the earlier arbiters' keys.
         }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-      if (transaction_.has_conflicting_row(table_, index, new_values_)) {
-=======
-      if (transaction_.get_row_locker().has_conflicting_row(table_, index, new_values_)) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
         return true;
       }
       continue;
@@ -178,18 +168,10 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
     execution_.move_to_variables(on_conflict.excluded_row, new_values_);
     execution_.copy_to_variables(target_.old_row, row->values);
     if (on_conflict.where) {
-      transaction_.reveal_row(*row);
+      transaction_.get_row_locker().reveal_row(*row);
     }
     if (evaluate_condition(on_conflict.where, execution_)) {
       update_row(*row, on_conflict.assignments);
-<<<<<<< HEAD
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    } else {
-      transaction_.reveal_row(*row);
-=======
-    } else {
-      transaction_.get_row_locker().reveal_row(*row);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     }
     return true;
   }
@@ -199,10 +181,11 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
 void TableWriter::update_row(const transaction::LockedRow& row,
                              const std::vector<Assignment>& assignments) {
   if (row.dependency_lsn != kInvalidLsn && may_reveal_version(row, assignments)) {
-    transaction_.reveal_row(row);
+    transaction_.get_row_locker().reveal_row(row);
   }
   compute_new_values(row.values, assignments);
-  transaction_.update_row(table_, row, new_values_);
+  transaction_.get_writer().update_row(table_, row, new_values_);
+  count_activity(table_.oid, TableActivity::kUpdatedRows);
   record_key_change(row.values, new_values_);
   finish_row();
 }
@@ -216,13 +199,16 @@ void TableWriter::compute_new_values(const types::Row& old_values,
   }
   compute_generated_values();
   check_constraints();
-<<<<<<< HEAD
 }
 
 // Returns false if an update that succeeds on `row` would also succeed on its confirmed version.
 bool TableWriter::may_reveal_version(const transaction::LockedRow& row,
                                      const std::vector<Assignment>& assignments) {
-  if (std::ranges::any_of(assignments, [&](const Assignment& assignment) {
+  const auto has_assignment = [&](const auto& predicate) {
+    return std::ranges::any_of(assignments, predicate) ||
+           std::ranges::any_of(target_.generated_values, predicate);
+  };
+  if (has_assignment([&](const Assignment& assignment) {
         return is_in_index_or_foreign_key(table_, table_.columns[assignment.column_index].number);
       })) {
     return true;
@@ -233,7 +219,7 @@ bool TableWriter::may_reveal_version(const transaction::LockedRow& row,
       return std::ranges::count(assignments, number - 1U, &Assignment::column_index) > 0;
     });
   };
-  if (std::ranges::none_of(table_.checks, can_fail) &&
+  if (std::ranges::none_of(table_.checks, can_fail) && target_.generated_values.empty() &&
       std::ranges::none_of(assignments, may_read_row, &Assignment::expression)) {
     return false;
   }
@@ -242,7 +228,7 @@ bool TableWriter::may_reveal_version(const transaction::LockedRow& row,
     return true;
   }
   const std::optional<types::Row> confirmed_values =
-      transaction_.read_confirmed_version(table_, row);
+      transaction_.get_row_locker().read_confirmed_version(table_, row);
   if (!confirmed_values) {
     return true;
   }
@@ -260,16 +246,6 @@ bool TableWriter::may_reveal_version(const transaction::LockedRow& row,
   }
   execution_.copy_to_variables(target_.old_row, row.values);
   return has_failed;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  transaction_.update_row(table_, row, new_values_);
-  record_key_change(row.values, new_values_);
-  finish_row();
-=======
-  transaction_.get_writer().update_row(table_, row, new_values_);
-  count_activity(table_.oid, TableActivity::kUpdatedRows);
-  record_key_change(row.values, new_values_);
-  finish_row();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 void TableWriter::compute_generated_values() {

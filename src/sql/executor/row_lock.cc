@@ -36,13 +36,6 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
   if (!key) {
     co_return;
   }
-<<<<<<< HEAD
-  std::optional<LockedRow> row = execution.get_transaction().lock_scanned_row(
-      *item->table, *key, item->wait_policy, item->lock_mode);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  std::optional<LockedRow> row =
-      execution.get_transaction().lock_row(*item->table, *key, item->wait_policy, item->lock_mode);
-=======
   ScanCounter counter(item->table->oid, /*uses_index=*/true);
   if (const auto outcome =
           UpdateReserver::try_reserve_row(*item, *key, /*is_scanned=*/false, execution);
@@ -61,10 +54,9 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
     }
     co_return;
   }
-  std::optional<LockedRow> row = execution.get_transaction().get_row_locker().lock_row(
+  std::optional<LockedRow> row = execution.get_transaction().get_row_locker().lock_scanned_row(
       *item->table, *key, item->wait_policy, item->lock_mode);
   counter.count_scan();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
   if (!row || row->is_written_by_statement) {
     co_return;
   }
@@ -72,7 +64,7 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
   execution.copy_to_variables(item->variables, row->values);
   // The confirmed version may fail the conditions, so the row count tells about this one.
   if (!step.conditions.empty()) {
-    execution.get_transaction().reveal_row(*row);
+    execution.get_transaction().get_row_locker().reveal_row(*row);
   }
   if (keep_row_if(row->key == *key && evaluate_conditions(step.conditions, execution), row,
                   execution)) {

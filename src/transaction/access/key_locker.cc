@@ -19,7 +19,8 @@ Oid find_table_oid(const catalog::Catalog& catalog, std::string_view key) {
 }  // namespace
 
 std::optional<LockedKey> KeyLocker::try_lock_key(std::string_view key, bool should_wait,
-                                                 RowLockMode mode, bool is_insert) {
+                                                 RowLockMode mode, bool is_insert,
+                                                 const std::function<bool()>* is_obsolete) {
   visibility_.use_snapshot();
   WriteState& write_state = context_.get_write_state();
   const WriteSet& write_set = write_state.get_write_set();
@@ -50,7 +51,7 @@ std::optional<LockedKey> KeyLocker::try_lock_key(std::string_view key, bool shou
   if (!lock) {
     const TimePoint deadline =
         mode == RowLockMode::kApply ? kNoDeadline : context_.get_lock_deadline();
-    lock = write_state.lock_key(key, table_oid, should_wait, deadline, mode);
+    lock = write_state.lock_key(key, table_oid, should_wait, deadline, mode, is_obsolete);
   }
   if (!lock) {
     return std::nullopt;
@@ -68,6 +69,7 @@ std::optional<LockedKey> KeyLocker::try_lock_key(std::string_view key, bool shou
                  context_.get_database().read_newest_value(key, write_state.get_value_buffer())) {
     version = {*lsn, write_state.get_value_buffer()};
   }
+  context_.get_primary_state().check_not_superseded();
   if (version.value) {
     version.value = write_state.copy_bytes(*version.value);
   } else if (context_.is_repeatable_read() && is_in_snapshot(key)) {
@@ -78,6 +80,27 @@ std::optional<LockedKey> KeyLocker::try_lock_key(std::string_view key, bool shou
                    .value = version.value,
                    .lsn = version.lsn,
                    .new_lock = lock->new_lock};
+}
+
+std::optional<LockedKey> KeyLocker::wait_for_row_lock(const RowLocation& location,
+                                                      RowLockMode mode) {
+  if (context_.is_repeatable_read()) {
+    context_.get_write_state().enable_rechecks_after_writes();
+  }
+  const std::function<bool()> is_obsolete = [&] {
+    if (context_.is_repeatable_read()) {
+      check_row_unchanged(location, mode);
+      return false;
+    }
+    const auto next_location =
+        context_.get_primary_state().get_key_update_log().find_next_location(location);
+    if (next_location) {
+      visibility_.add_dependency(next_location->lsn);
+      visibility_.reveal_commit(next_location->lsn);
+    }
+    return next_location.has_value();
+  };
+  return try_lock_key(location.key, /*should_wait=*/true, mode, /*is_insert=*/false, &is_obsolete);
 }
 
 void KeyLocker::release_lock(LockRequest* lock) {
@@ -132,6 +155,26 @@ LockedRow KeyLocker::make_locked_row(const catalog::Table& table, const LockedKe
   return row;
 }
 
+std::optional<RowValues> KeyLocker::read_confirmed_row(const catalog::Table& table,
+                                                       std::string_view key) {
+  const Database& database = context_.get_database();
+  std::string& buffer = context_.get_write_state().get_value_buffer();
+  const std::optional<Lsn> lsn = database.read_newest_value(key, buffer);
+  if (!lsn) {
+    return std::nullopt;
+  }
+  context_.get_primary_state().check_not_superseded();
+  RowValues values;
+  if (table.decode_row(buffer, values)) [[unlikely]] {
+    const auto source = std::make_shared<StoredValueSource>(
+        database.get_store(), database.get_snapshot()->rows, table.storage_id,
+        StoredValueSource::NewerCommit{context_.share_primary_state(), *lsn});
+    bind_external_values(values, /*skipped_columns=*/0, source, /*write_set=*/nullptr,
+                         /*write_count=*/0);
+  }
+  return values;
+}
+
 bool KeyLocker::is_in_snapshot(std::string_view key) {
   return read_value(context_.get_database().get_store(), *visibility_.get_view().snapshot, key,
                     context_.get_write_state().get_value_buffer())
@@ -140,12 +183,48 @@ bool KeyLocker::is_in_snapshot(std::string_view key) {
 
 // The cheap tests come first, so that the wait for a frequently updated row involves no read.
 bool KeyLocker::is_uncommitted_insert(std::string_view key) {
-  if (context_.get_primary_state().get_lock_table().has_pending_version(key) ||
-      is_in_snapshot(key)) {
+  PrimaryState& state = context_.get_primary_state();
+  if (state.get_lock_table().get_pending_lsn(key) != kInvalidLsn || is_in_snapshot(key)) {
     return false;
   }
-  visibility_.prepare_read();
+  state.check_not_superseded(visibility_.prepare_read().snapshot->lsn);
   return !is_in_snapshot(key);
+}
+
+RowLocation KeyLocker::get_start_location(std::string_view key) const {
+  const Lsn lsn = visibility_.get_snapshot_lsn();
+  return {std::string(key), context_.is_repeatable_read()
+                                ? lsn
+                                : std::max(lsn, visibility_.get_view().dependency_lsn)};
+}
+
+bool KeyLocker::has_row_left_key(std::string_view key) {
+  const KeyUpdateLog& log = context_.get_primary_state().get_key_update_log();
+  return log.find_next_location(get_start_location(key)).has_value();
+}
+
+bool KeyLocker::conflicts_with_key_share(const RowLocation& location) {
+  PrimaryState& state = context_.get_primary_state();
+  // The logs need not reach back to an imported snapshot.
+  return (context_.is_repeatable_read() && !visibility_.has_snapshot_retention()) ||
+         state.get_key_update_log().find_next_location(location) ||
+         state.get_exclusive_update_log().find_next_location(location);
+}
+
+void KeyLocker::check_row_unchanged(const RowLocation& location, RowLockMode mode) {
+  PrimaryState& state = context_.get_primary_state();
+  // A version is pending until the store has it, so this order misses none.
+  const Lsn pending_lsn = state.get_lock_table().get_pending_lsn(location.key);
+  const std::optional<Lsn> stored_lsn = context_.get_database().read_newest_value(
+      location.key, context_.get_write_state().get_value_buffer());
+  if (std::max(pending_lsn, stored_lsn.value_or(kMaxLsn)) <= location.lsn ||
+      (mode == RowLockMode::kKeyShare && !conflicts_with_key_share(location))) {
+    return;
+  }
+  visibility_.add_dependency(pending_lsn);
+  visibility_.reveal_commit(pending_lsn);
+  const auto next_location = state.get_key_update_log().find_next_location(location);
+  throw_concurrent_write(next_location && next_location->key.empty() ? "delete" : "update");
 }
 
 }  // namespace walshift::transaction

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "transaction/lock_mode.h"
 #include "transaction/scan.h"
 #include "transaction/visibility.h"
@@ -7,6 +9,7 @@
 namespace walshift::transaction {
 
 struct LockRequest;
+struct RowLocation;
 class WriteSet;
 
 // The newest version of a locked row key or unique key. Valid until the next spill.
@@ -44,16 +47,21 @@ class KeyLocker {
   KeyLocker(TransactionContext& context, Visibility& visibility)
       : context_(context), visibility_(visibility) {}
 
-  // Returns nullopt if the lock is taken and `should_wait` is false.
+  // Returns nullopt if the lock is taken, and `should_wait` is false or `is_obsolete` ends the
+  // wait.
   std::optional<LockedKey> try_lock_key(std::string_view key, bool should_wait,
                                         RowLockMode mode = RowLockMode::kNoKeyUpdate,
-                                        bool is_insert = false);
+                                        bool is_insert = false,
+                                        const std::function<bool()>* is_obsolete = nullptr);
   LockedKey lock_key(std::string_view key, RowLockMode mode = RowLockMode::kNoKeyUpdate) {
     return *try_lock_key(key, /*should_wait=*/true, mode);
   }
   LockedKey lock_new_key(std::string_view key) {
     return *try_lock_key(key, /*should_wait=*/true, RowLockMode::kNoKeyUpdate, /*is_insert=*/true);
   }
+  // Returns nullopt if the row leaves `location` during the wait, because the next holder of the
+  // lock then has another row. Under REPEATABLE READ, throws like check_row_unchanged instead.
+  std::optional<LockedKey> wait_for_row_lock(const RowLocation& location, RowLockMode mode);
   // `lock` may be null.
   void release_lock(LockRequest* lock);
 
@@ -61,9 +69,23 @@ class KeyLocker {
   LockedRow decode_locked_row(const catalog::Table& table, const LockedKey& locked) const;
   LockedRow make_locked_row(const catalog::Table& table, const LockedKey& locked) const;
 
+  // Returns the values of the newest confirmed version of the row at `key`, if it has one.
+  std::optional<RowValues> read_confirmed_row(const catalog::Table& table, std::string_view key);
+
   bool is_in_snapshot(std::string_view key);
   // For a row whose lock another transaction holds: returns true if this statement cannot see it.
   bool is_uncommitted_insert(std::string_view key);
+
+  // Identifies the row that had `key` at the start of the statement.
+  RowLocation get_start_location(std::string_view key) const;
+  // Returns true if a commit has deleted that row, or given it another key.
+  bool has_row_left_key(std::string_view key);
+
+  // For a key that a commit after `location` has written.
+  bool conflicts_with_key_share(const RowLocation& location);
+  // Throws 40001 if a later commit has changed the row at `location` in conflict with `mode`. Needs
+  // no lock.
+  void check_row_unchanged(const RowLocation& location, RowLockMode mode);
 
  private:
   TransactionContext& context_;

@@ -3,13 +3,7 @@
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
-<<<<<<< HEAD:src/transaction/transaction_references.cc
 #include "transaction/primary_state.h"
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/transaction_references.cc
-#include "transaction/workspace.h"
-=======
-#include "transaction/write_state.h"
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/access/reference_locker.cc
 
 namespace walshift::transaction {
 
@@ -21,37 +15,7 @@ bool ReferenceLocker::lock_referenced_key(const catalog::Table& table, const cat
   if (const Write* write = context_.get_write_state().get_write_set().find_write(key)) {
     return write->value.has_value();
   }
-<<<<<<< HEAD:src/transaction/transaction_references.cc
-  const bool has_key = database_.read_newest_value(key, workspace.get_value_buffer()).has_value();
-  primary_state_->check_not_superseded();
-  return has_key;
-}
-
-bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog::Index& index,
-                                      const RowValues& values) {
-  use_snapshot();
-  get_workspace().spill_if_due();
-  const std::string key = make_index_key(table, index, values);
-  if (const Write* write = get_workspace().get_write_set().find_write(key)) {
-    return write->value.has_value();
-  }
-  if (is_repeatable_read() && !is_in_snapshot(key)) {
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/transaction_references.cc
-  return database_.read_newest_value(key, workspace.get_value_buffer()).has_value();
-}
-
-bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog::Index& index,
-                                      const RowValues& values) {
-  use_snapshot();
-  get_workspace().spill_if_due();
-  const std::string key = make_index_key(table, index, values);
-  if (const Write* write = get_workspace().get_write_set().find_write(key)) {
-    return write->value.has_value();
-  }
-  if (is_repeatable_read() && !is_in_snapshot(key)) {
-=======
   if (context_.is_repeatable_read() && !keys_.is_in_snapshot(key)) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/access/reference_locker.cc
     return false;
   }
   const auto lock_if_match = [&](std::string_view row_key) {
@@ -70,20 +34,14 @@ bool Transaction::lock_referenced_key(const catalog::Table& table, const catalog
       return true;
     }
     // kKeyShare does not wait for an inserter, whose commit a standby may already show.
-    prepare_read();
+    visibility_.prepare_read();
     return lock_if_match(key);
   }
   // The entry is read without a lock, so it can lack a commit that this transaction has seen.
   std::string entry;
   for (bool has_waited = false;; has_waited = true) {
-<<<<<<< HEAD:src/transaction/transaction_references.cc
-    const bool has_entry = database_.read_newest_value(key, entry).has_value();
-    primary_state_->check_not_superseded();
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/transaction_references.cc
-    const bool has_entry = database_.read_newest_value(key, entry).has_value();
-=======
     const bool has_entry = context_.get_database().read_newest_value(key, entry).has_value();
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/access/reference_locker.cc
+    context_.get_primary_state().check_not_superseded();
     if (has_entry && lock_if_match(get_indexed_row_key(table, index, key, entry))) {
       return true;
     }
@@ -105,50 +63,26 @@ bool ReferenceLocker::lock_referencing_rows(const catalog::Table& table, const S
   // A row that no longer matches can have a new primary key, which only a later snapshot shows.
   for (bool needs_scan = true; needs_scan;) {
     needs_scan = false;
-<<<<<<< HEAD:src/transaction/transaction_references.cc
-    wait_for_dependencies();
-    const Lsn scan_lsn = database_.get_snapshot()->lsn;
-    const auto scan = open_latest_scan(table, range);
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/transaction_references.cc
-    wait_for_dependencies();
-    const auto scan = open_latest_scan(table, range);
-=======
     visibility_.wait_for_dependencies();
+    const Lsn scan_lsn = context_.get_database().get_snapshot()->lsn;
     const auto scan = reader_.open_latest_scan(table, range);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/access/reference_locker.cc
     for (TableRow scanned; scan->read_row(scanned);) {
       if (!is_match(scanned.values)) {
         continue;
       }
-<<<<<<< HEAD:src/transaction/transaction_references.cc
-      const auto locked = wait_for_row_lock({std::string(scanned.key), scan_lsn}, mode);
+      const auto locked = keys_.wait_for_row_lock({std::string(scanned.key), scan_lsn}, mode);
       if (locked && locked->value) {
-        if (const LockedRow row = make_locked_row(table, *locked); is_match(row.values)) {
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/transaction_references.cc
-      const LockedKey locked = *try_lock_key(scanned.key, /*should_wait=*/true, mode);
-      if (locked.value) {
-        if (const LockedRow row = make_locked_row(table, locked); is_match(row.values)) {
-=======
-      const LockedKey locked = keys_.lock_key(scanned.key, mode);
-      if (locked.value) {
-        if (const LockedRow row = keys_.make_locked_row(table, locked); is_match(row.values)) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/access/reference_locker.cc
+        if (const LockedRow row = keys_.make_locked_row(table, *locked); is_match(row.values)) {
           if (!visit(row)) {
             return false;
           }
           continue;
         }
       }
-<<<<<<< HEAD:src/transaction/transaction_references.cc
-      release_lock(locked ? locked->new_lock : nullptr);
-      if (is_repeatable_read()) {
+      keys_.release_lock(locked ? locked->new_lock : nullptr);
+      if (context_.is_repeatable_read()) {
         throw_concurrent_write(locked && locked->value ? "update" : "delete");
       }
-||||||| f3cb858 (Restore the tree of 0.2.0):src/transaction/transaction_references.cc
-      release_lock(locked.new_lock);
-=======
-      keys_.release_lock(locked.new_lock);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0):src/transaction/access/reference_locker.cc
       needs_scan = true;
     }
   }

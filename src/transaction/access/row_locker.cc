@@ -1,6 +1,7 @@
 #include "transaction/access/row_locker.h"
 
 #include "transaction/conflict_errors.h"
+#include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/primary_state.h"
 
@@ -17,8 +18,9 @@ std::nullopt_t handle_unavailable_row(const catalog::Table& table, WaitPolicy po
 
 bool have_equal_keys(const catalog::Table& table, const RowValues& left, const RowValues& right) {
   return std::ranges::all_of(table.list_indexes(), [&](const catalog::Index* index) {
-    return !is_referenceable(*index) ||
-           make_index_key(table, *index, left) == make_index_key(table, *index, right);
+    return !is_referenceable(*index) || std::ranges::all_of(index->columns, [&](auto number) {
+      return left[number - 1] == right[number - 1];
+    });
   });
 }
 
@@ -30,13 +32,24 @@ std::optional<LockedRow> RowLocker::lock_row(const catalog::Table& table, std::s
   context_.get_write_state().spill_if_due();
   std::optional<LockedKey> locked = keys_.try_lock_key(key, /*should_wait=*/false, mode);
   if (!locked) {
-    if (keys_.is_uncommitted_insert(key)) {
-      return std::nullopt;
+    // Another transaction can hold kKeyShare on a row that this one has written, or inserted.
+    if (context_.get_write_state().get_write_set().find_write(key) == nullptr) {
+      if (context_.is_repeatable_read()
+              ? !keys_.is_in_snapshot(key)
+              : keys_.is_uncommitted_insert(key) || keys_.has_row_left_key(key)) {
+        return std::nullopt;
+      }
+      if (context_.is_repeatable_read()) {
+        keys_.check_row_unchanged(keys_.get_start_location(key), mode);
+      }
     }
     if (policy != WaitPolicy::kWait) {
       return handle_unavailable_row(table, policy);
     }
-    locked = keys_.try_lock_key(key, /*should_wait=*/true, mode);
+    locked = keys_.wait_for_row_lock(keys_.get_start_location(key), mode);
+    if (!locked) {
+      return std::nullopt;
+    }
   }
   // An update that keeps the keys does not conflict with kKeyShare, so the snapshot's row stands.
   if (mode == RowLockMode::kKeyShare && locked->value &&
@@ -45,6 +58,7 @@ std::optional<LockedRow> RowLocker::lock_row(const catalog::Table& table, std::s
                   .new_lock = locked->new_lock,
                   .write_set = context_.get_write_state().share_write_set()};
     if (reader_.read_row(table, key, row.values) &&
+        !keys_.conflicts_with_key_share(keys_.get_start_location(key)) &&
         have_equal_keys(table, row.values, keys_.make_locked_row(table, *locked).values)) {
       return row;
     }
@@ -66,18 +80,34 @@ std::optional<LockedRow> RowLocker::lock_scanned_row(const catalog::Table& table
   std::optional<LockedRow> row = lock_row(table, key, policy, mode);
   const bool is_scanned_version =
       row && !row->is_newer_than_snapshot && !row->is_written_by_statement;
-  if (is_scanned_version || context_.get_write_state().get_write_set().find_write(
-                                key, visibility_.get_view().write_count) != nullptr) {
+  if (is_scanned_version || context_.is_repeatable_read() ||
+      context_.get_write_state().get_write_set().find_write(
+          key, visibility_.get_view().write_count) != nullptr) {
     return row;
   }
-  RowLocation location{std::string(key), visibility_.get_snapshot_lsn()};
-  while (auto next_location =
-             context_.get_primary_state().get_key_update_log().find_next_location(location)) {
+  PrimaryState& state = context_.get_primary_state();
+  const KeyUpdateLog& log = state.get_key_update_log();
+  RowLocation location = keys_.get_start_location(key);
+  while (auto next_location = log.find_next_location(location)) {
     if (row) {
-      unlock_row(*row);
+      unlock_row(*std::exchange(row, std::nullopt));
     }
-    location = std::move(*next_location);
-    const auto locked = keys_.try_lock_key(location.key, policy == WaitPolicy::kWait, mode);
+    for (; next_location; next_location = log.find_next_location(location)) {
+      location = *std::move(next_location);
+      if (location.key.empty()) {
+        visibility_.add_dependency(location.lsn);
+        visibility_.reveal_commit(location.lsn);
+        return std::nullopt;
+      }
+    }
+    // The commit releases one key after another, and kKeyShare does not wait for the new one.
+    state.wait_until_visible(location.lsn);
+    const auto locked = policy == WaitPolicy::kWait
+                            ? keys_.wait_for_row_lock(location, mode)
+                            : keys_.try_lock_key(location.key, /*should_wait=*/false, mode);
+    if (!locked && policy == WaitPolicy::kWait) {
+      continue;
+    }
     if (!locked) {
       return handle_unavailable_row(table, policy);
     }
@@ -86,7 +116,6 @@ std::optional<LockedRow> RowLocker::lock_scanned_row(const catalog::Table& table
       row->is_newer_than_snapshot = true;
     } else {
       keys_.release_lock(locked->new_lock);
-      row.reset();
     }
   }
   return row;
@@ -95,6 +124,16 @@ std::optional<LockedRow> RowLocker::lock_scanned_row(const catalog::Table& table
 void RowLocker::unlock_row(const LockedRow& row) {
   reveal_row(row);
   keys_.release_lock(row.new_lock);
+}
+
+std::optional<RowValues> RowLocker::read_confirmed_version(const catalog::Table& table,
+                                                           const LockedRow& row) {
+  if (row.dependency_lsn <= context_.get_database().get_applied_watermark().get_lsn() ||
+      row.has_reservations ||
+      context_.get_write_state().get_write_set().find_write(row.key) != nullptr) {
+    return std::nullopt;
+  }
+  return keys_.read_confirmed_row(table, row.key);
 }
 
 // Returns nullopt if no row has the key of `values`.

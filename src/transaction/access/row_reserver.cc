@@ -2,29 +2,59 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/primary_state.h"
 #include "transaction/reservation_set.h"
 
 namespace walshift::transaction {
+namespace {
 
-// Returns nullopt in the cases that RowLocker handles: the row is absent, or the snapshot's row has
-// moved to another key.
+bool is_condition_satisfied(const LinearCondition& condition, const RowValues& values) {
+  LowerBound sum;
+  for (const auto& [index, factor] : condition.sum) {
+    const std::optional<Amount> value = Amount::from_value(values[index]);
+    if (!value) {
+      return false;
+    }
+    sum.amount += factor * *value;
+  }
+  return sum >= condition.bound;
+}
+
+}  // namespace
+
+// Returns nullopt in the cases that RowLocker handles: the row is absent, or the statement's row
+// has left `key`.
 std::optional<LockedKey> RowReserver::lock_stored_row(std::string_view key) {
   auto locked = keys_.try_lock_key(key, /*should_wait=*/false, RowLockMode::kReserve);
-  if (!locked && !keys_.is_uncommitted_insert(key)) {
-    locked = keys_.lock_key(key, RowLockMode::kReserve);
+  if (!locked && !keys_.is_uncommitted_insert(key) && !keys_.has_row_left_key(key)) {
+    locked = keys_.wait_for_row_lock(keys_.get_start_location(key), RowLockMode::kReserve);
   }
-  if (!locked || !locked->value) {
-    return std::nullopt;
-  }
-  const Lsn snapshot_lsn = visibility_.get_snapshot_lsn();
-  if (locked->lsn > snapshot_lsn &&
-      context_.get_primary_state().get_key_update_log().find_next_location(
-          {std::string(key), snapshot_lsn})) {
+  if (!locked || !locked->value ||
+      (locked->lsn > visibility_.get_snapshot_lsn() && keys_.has_row_left_key(key))) {
     return std::nullopt;
   }
   return locked;
+}
+
+// Returns true if `update`, which describes `newest`, succeeds on the row's confirmed version too.
+// Its row count then reveals no unconfirmed commit.
+bool RowReserver::is_valid_for_confirmed_row(const catalog::Table& table, const LockedRow& newest,
+                                             const ReservedUpdate& update) {
+  // `update` omits the checks that it does not affect, and only a validated one holds everywhere.
+  if (newest.has_reservations ||
+      !std::ranges::all_of(table.checks, &catalog::CheckConstraint::is_validated)) {
+    return false;
+  }
+  const std::optional<RowValues> confirmed = keys_.read_confirmed_row(table, newest.key);
+  return confirmed &&
+         std::ranges::all_of(
+             update.read_column_indexes,
+             [&](size_t index) { return (*confirmed)[index] == newest.values[index]; }) &&
+         std::ranges::all_of(update.conditions, [&](const LinearCondition& condition) {
+           return is_condition_satisfied(condition, *confirmed);
+         });
 }
 
 RowReserver::Outcome RowReserver::try_reserve_row(const catalog::TablePtr& table,
@@ -70,6 +100,11 @@ RowReserver::Outcome RowReserver::try_reserve_row(const catalog::TablePtr& table
   // On an older version of the row, a later read could show a value that violates the conditions.
   visibility_.add_dependency(*included_lsn);
   write_state.get_write_set().add_write(Write::make_reservation_marker());
+  if (const Lsn lsn = std::max(newest.dependency_lsn, *included_lsn);
+      lsn > context_.get_database().get_applied_watermark().get_lsn() &&
+      !is_valid_for_confirmed_row(*table, newest, row.reservations.back().update)) {
+    visibility_.reveal_commit(lsn);
+  }
   return Outcome::kReserved;
 }
 

@@ -38,6 +38,8 @@ class RowReserver {
 
  private:
   std::optional<LockedKey> lock_stored_row(std::string_view key);
+  bool is_valid_for_confirmed_row(const catalog::Table& table, const LockedRow& newest,
+                                  const ReservedUpdate& update);
 
   TransactionContext& context_;
   Visibility& visibility_;

@@ -62,7 +62,6 @@ std::shared_ptr<runtime::Task> end_wait(LockOwner& owner) {
   return std::move(owner.waiting_task);
 }
 
-<<<<<<< HEAD
 void recheck_waiter(LockRequest& waiter, WakeupList& wakeups) {
   waiter.needs_obsolescence_check = true;
   wakeups.add_task(waiter.owner->waiting_task);
@@ -73,8 +72,7 @@ void check_lock_deadline(TimePoint deadline) {
     throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
   }
 }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
+
 // The number of requests in each mode.
 class ModeCounts {
  public:
@@ -103,7 +101,6 @@ class ModeCounts {
   unsigned mask_ = 0;
   std::array<uint32_t, kModeCount> counts_{};
 };
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 struct KeyHash {
   size_t operator()(std::string_view key) const { return compute_checksum(key); }
@@ -138,36 +135,18 @@ struct LockEntry {
     return granted_modes.count_requests(get_conflict_mask(request)) > request.own_conflict_count;
   }
 
-<<<<<<< HEAD
   bool is_blocked_only_internally(const LockRequest& request) const {
-    return is_blocked_by_holder(request) && std::ranges::all_of(granted, [&](auto* holder) {
-             return holder->is_internal || !is_conflict(request, *holder);
+    return is_blocked_by_holder(request) && std::ranges::all_of(granted, [&](const Holder& holder) {
+             return holder.request->is_internal || !is_conflict(request, *holder.request);
            });
   }
 
-  // Returns whether a request that conflicts with no holder may pass the waiters. That ends when
-  // only much later requests block the first waiter, which would otherwise starve.
-  bool can_pass_waiters() const {
-    const LockRequest& waiter = *waiting.front();
-    return is_row_lock && std::ranges::any_of(granted, [&](auto* holder) {
-             return is_conflict(waiter, *holder) &&
-                    holder->grant_number <= waiter.grant_number + kMaxPassCount;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  // Returns whether a request that conflicts with no holder may pass the waiters. That ends when
-  // only much later requests block the first waiter, which would otherwise starve.
-  bool can_pass_waiters() const {
-    const LockRequest& waiter = *waiting.front();
-    return is_row_lock && std::ranges::any_of(granted, [&](auto* holder) {
-             return is_conflict(waiter, *holder) &&
-                    holder->grant_number <= waiter.grant_number + kMaxPassCount;
-=======
   // Returns whether a request that conflicts with no holder may pass `waiter`. That ends when only
   // much later requests block the waiter, which would otherwise starve.
   bool can_pass_waiter(const LockRequest& waiter) const {
     return is_row_lock && std::ranges::any_of(granted, [&](const Holder& holder) {
              return is_conflict(waiter, *holder.request) &&
                     holder.request->grant_number <= waiter.grant_number + kMaxPassCount;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
            });
   }
 
@@ -189,42 +168,27 @@ struct LockEntry {
     }
     request.grant_number = ++grant_count;
     request.granted_index = static_cast<uint32_t>(granted.size());
-<<<<<<< HEAD
-    granted.push_back(&request);
-    ++granted_counts[get_mode_index(request)];
-    granted_mask |= get_mode_bit(request);
+    granted.push_back({request.owner, &request});
+    granted_modes.add_request(request);
     if (!waiting.empty()) {
       request.owner->session_task->set_blocking_others(true);
     }
-||||||| f3cb858 (Restore the tree of 0.2.0)
-    granted.push_back(&request);
-    ++granted_counts[get_mode_index(request)];
-    granted_mask |= get_mode_bit(request);
-=======
-    granted.push_back({request.owner, &request});
-    granted_modes.add_request(request);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     request.is_granted.store(true, std::memory_order_release);
   }
 
-<<<<<<< HEAD
+  // A commit of a reservation conflicts with one of hundreds of holders, which is among the newest.
   void mark_blocking_holders(const LockRequest& request) const {
-    for (const LockRequest* holder : granted) {
-      if (is_conflict(request, *holder)) {
+    uint32_t remaining_count = granted_modes.count_requests(get_conflict_mask(request));
+    for (auto holder = granted.rbegin(); remaining_count > 0; ++holder) {
+      if (is_conflict(request, *holder->request)) {
         holder->owner->session_task->set_blocking_others(true);
       }
+      remaining_count -= (get_conflict_mask(request) & get_mode_bit(*holder->request)) != 0 ? 1 : 0;
     }
   }
 
-  void remove_holder(LockRequest& request) {
-    granted.back()->granted_index = request.granted_index;
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void remove_holder(LockRequest& request) {
-    granted.back()->granted_index = request.granted_index;
-=======
   void remove_holder(LockRequest& request) REQUIRES(shard.mutex) {
     granted.back().request->granted_index = request.granted_index;
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     granted[request.granted_index] = granted.back();
     granted.pop_back();
     granted_modes.remove_request(request);
@@ -242,16 +206,7 @@ struct LockEntry {
     end_wait(*request.owner);
   }
 
-<<<<<<< HEAD
-  void add_waiter(LockRequest& request, bool is_first) {
-    mark_blocking_holders(request);
-    request.grant_number = grant_count;
-    waiting_mask = (waiting.empty() ? 0 : waiting_mask) | get_mode_bit(request);
-    waiting.insert(is_first ? waiting.begin() : waiting.end(), &request);
-    may_have_rechecked_waiters |= request.is_rechecked_after_write;
-  }
-
-  void recheck_waiters_after_write(WakeupList& wakeups) {
+  void recheck_waiters_after_write(WakeupList& wakeups) REQUIRES(shard.mutex) {
     if (!std::exchange(may_have_rechecked_waiters, false)) {
       return;
     }
@@ -263,25 +218,10 @@ struct LockEntry {
     }
   }
 
-  // Grants each request that is blocked by no holder and no earlier waiter. It stops when all
-  // remaining modes are blocked, because nearly every session can be waiting for one row.
-  void grant_waiters(WakeupList& wakeups) {
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  void add_waiter(LockRequest& request, bool is_first) {
-    request.grant_number = grant_count;
-    waiting_mask = (waiting.empty() ? 0 : waiting_mask) | get_mode_bit(request);
-    waiting.insert(is_first ? waiting.begin() : waiting.end(), &request);
-  }
-
-  // Grants each request that is blocked by no holder and no earlier waiter. It stops when all
-  // remaining modes are blocked, because nearly every session can be waiting for one row.
-  void grant_waiters(WakeupList& wakeups) {
-=======
   // Grants each request that is blocked by no holder, and may pass the first waiter with which it
   // conflicts. It stops when all remaining modes are blocked, because nearly every session can be
   // waiting for one row.
   void grant_waiters(WakeupList& wakeups) REQUIRES(shard.mutex) {
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
     unsigned blocked_mask = 0;
     unsigned passing_mask = 0;
     for (auto next = waiting.begin();
@@ -319,27 +259,13 @@ struct LockEntry {
   bool is_row_lock = false;
   uint32_t reference_count = 0;
   uint64_t grant_count = 0;
-<<<<<<< HEAD
-  unsigned granted_mask = 0;
-  std::array<uint32_t, kModeCount> granted_counts{};
-  absl::InlinedVector<LockRequest*, 2> granted;
-  std::vector<LockRequest*> waiting;
-  unsigned waiting_mask = 0;                // A superset of the modes in `waiting`.
-  bool may_have_rechecked_waiters = false;  // Saves each commit a pass over a long queue.
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  unsigned granted_mask = 0;
-  std::array<uint32_t, kModeCount> granted_counts{};
-  absl::InlinedVector<LockRequest*, 2> granted;
-  std::vector<LockRequest*> waiting;
-  unsigned waiting_mask = 0;  // A superset of the modes in `waiting`.
-=======
   Oid object_oid = kInvalidOid;
   ModeCounts granted_modes;
   ModeCounts waiting_modes;
   absl::InlinedVector<Holder, 1> granted;
   Waiters waiting;
-  std::unique_ptr<Escrow> escrow;  // Exists while a reservation is granted.
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  std::unique_ptr<Escrow> escrow;           // Exists while a reservation is granted.
+  bool may_have_rechecked_waiters = false;  // Saves each commit a pass over a long queue.
   PendingVersion pending_version;
   const LockRequest* pending_writer = nullptr;
 };
@@ -365,6 +291,8 @@ void LockEntry::add_waiter(LockRequest& request, Waiters::iterator position) {
   if (waiting.empty()) {
     shard.awaited_entries.insert(this);
   }
+  mark_blocking_holders(request);
+  may_have_rechecked_waiters |= request.is_rechecked_after_write;
   request.grant_number = grant_count;
   waiting_modes.add_request(request);
   waiting.insert(position, &request);
@@ -384,21 +312,8 @@ namespace {
 // itself waiting. A holder that starts to wait later looks for a cycle itself.
 bool may_be_in_cycle(const LockRequest& request) {
   const LockEntry& entry = *request.entry;
-<<<<<<< HEAD
-  const std::lock_guard guard(entry.shard.mutex);
-  entry.mark_blocking_holders(request);  // A session's advisory lock outlasts its transactions.
-  return entry.is_blocked_by_holder(request) &&
-         std::ranges::none_of(entry.granted, [](const LockRequest* holder) {
-           return holder->owner->waiting_request != nullptr;
-         });
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  const std::lock_guard guard(entry.shard.mutex);
-  return entry.is_blocked_by_holder(request) &&
-         std::ranges::none_of(entry.granted, [](const LockRequest* holder) {
-           return holder->owner->waiting_request != nullptr;
-         });
-=======
   const LockGuard guard(entry.shard.mutex);
+  entry.mark_blocking_holders(request);  // A session's advisory lock outlasts its transactions.
   const bool is_blocked_by_holder = entry.is_blocked_by_holder(request);
   const size_t waiting_count =
       std::ranges::count_if(entry.granted, [&](const LockEntry::Holder& holder) {
@@ -409,7 +324,6 @@ bool may_be_in_cycle(const LockRequest& request) {
   const unsigned apply_mask =
       entry.is_row_lock ? get_mode_bit({.mode = static_cast<LockMode>(RowLockMode::kApply)}) : 0;
   return waiting_count > entry.waiting_modes.count_requests(apply_mask);
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 }
 
 // Returns true if `start` transitively waits for its own owner. Needs the mutexes of all shards.
@@ -495,20 +409,6 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
   bool is_blocked = false;
   auto position = entry.waiting.end();
   // Callers remember their table locks, but not the shared row locks that they hold.
-<<<<<<< HEAD
-  if ((entry.granted_mask & get_conflict_mask(request)) != 0 || !entry.waiting.empty() ||
-      entry.is_row_lock) {
-    for (const LockRequest* holder : entry.granted) {
-      if (holder->owner == request.owner && holder->mode == request.mode) {
-        return AcquireResult{Outcome::kAlreadyHeld,
-                             entry.copy_pending_version(options.value_buffer)};
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  if ((entry.granted_mask & get_conflict_mask(request)) != 0 || !entry.waiting.empty() ||
-      entry.is_row_lock) {
-    for (const LockRequest* holder : entry.granted) {
-      if (holder->owner == request.owner && holder->mode == request.mode) {
-        return {Outcome::kAlreadyHeld, entry.copy_pending_version(options.value_buffer)};
-=======
   if ((entry.granted_modes.get_mask() & get_conflict_mask(request)) != 0 ||
       !entry.waiting.empty() || (entry.is_row_lock && !entry.granted.empty())) {
     unsigned blocked_by_owner_mask = 0;
@@ -520,8 +420,8 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
         continue;
       }
       if (held->mode == request.mode) {
-        return {Outcome::kAlreadyHeld, entry.copy_pending_version(options.value_buffer)};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+        return AcquireResult{Outcome::kAlreadyHeld,
+                             entry.copy_pending_version(options.value_buffer)};
       }
       blocked_by_owner_mask |= get_conflict_mask(*held);
       request.own_conflict_count += are_modes_conflicting(held->mode, request.mode) ? 1 : 0;
@@ -563,35 +463,29 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
       wait_intermittently(request, options.deadline);
     }
     if (!wait_for_grant(request, options)) {
+      finish_wait(nullptr);
       release_lock(request);
       return AcquireResult{Outcome::kUnavailable};
     }
   } catch (...) {
-    release_lock(request);
     finish_wait(nullptr);
+    release_lock(request);
     throw;
   }
-<<<<<<< HEAD
-  guard.lock();
-  return AcquireResult{Outcome::kAcquiredAfterWait,
-                       entry.copy_pending_version(options.value_buffer)};
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  guard.lock();
-  return {Outcome::kAcquiredAfterWait, entry.copy_pending_version(options.value_buffer)};
-=======
-  return {Outcome::kAcquiredAfterWait, finish_wait(options.value_buffer)};
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+  return AcquireResult{Outcome::kAcquiredAfterWait, finish_wait(options.value_buffer)};
 }
 
 // Returns false if `request` is obsolete.
 bool LockTable::wait_for_grant(LockRequest& request, const AcquireOptions& options) {
   const auto is_granted = [&] { return request.is_granted.load(std::memory_order_acquire); };
-<<<<<<< HEAD
   const auto needs_check = [&] {
     return options.is_obsolete != nullptr && request.needs_obsolescence_check;
   };
   request.needs_obsolescence_check = true;
-  for (TimePoint search_time = make_deadline(deadlock_timeout_); !is_granted();) {
+  // Reservations come in any order, so only the queue can make a cycle of them. They look early.
+  Duration interval =
+      request.entry->is_reservation(request) ? deadlock_timeout_ / 16 : deadlock_timeout_;
+  for (TimePoint search_time = make_deadline(interval); !is_granted();) {
     if (needs_check()) {
       request.needs_obsolescence_check = false;
       if ((*options.is_obsolete)()) {
@@ -602,22 +496,8 @@ bool LockTable::wait_for_grant(LockRequest& request, const AcquireOptions& optio
                    std::min(options.deadline, search_time))) {
       check_lock_deadline(options.deadline);
       resolve_deadlock(request);
-      search_time = make_deadline(deadlock_timeout_);
-||||||| f3cb858 (Restore the tree of 0.2.0)
-  while (!runtime::Task::get_current().wait_until(
-      is_granted, std::min(deadline, make_deadline(deadlock_timeout_)))) {
-    if (get_monotonic_time() >= deadline) {
-      throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
-=======
-  // Reservations come in any order, so only the queue can make a cycle of them. They look early.
-  Duration interval =
-      request.entry->is_reservation(request) ? deadlock_timeout_ / 16 : deadlock_timeout_;
-  for (; !runtime::Task::get_current().wait_until(is_granted,
-                                                  std::min(deadline, make_deadline(interval)));
-       interval = std::min(2 * interval, deadlock_timeout_)) {
-    if (get_monotonic_time() >= deadline) {
-      throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
+      interval = std::min(2 * interval, deadlock_timeout_);
+      search_time = make_deadline(interval);
     }
   }
   return true;
@@ -722,7 +602,7 @@ void LockTable::release_lock(LockRequest& request) {
 void LockTable::recheck_waiters(std::string_view key) {
   LockShard& shard = get_shard(key);
   WakeupList wakeups;
-  const std::lock_guard guard(shard.mutex);
+  const LockGuard guard(shard.mutex);
   if (const auto found = shard.entries.find(key); found != shard.entries.end()) {
     for (LockRequest* waiter : found->second->waiting) {
       recheck_waiter(*waiter, wakeups);
