@@ -7,6 +7,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/statement_body.h"
 #include "sql/functions/function.h"
+#include "sql/planner/conditions.h"
 #include "sql/planner/infallible.h"
 #include "sql/planner/normalization.h"
 #include "sql/planner/outer_joins.h"
@@ -236,13 +237,25 @@ void remove_unused_columns(FromItem& item, const ReadCounts& read_counts) {
 
 // True if the right side of `join` is a table in which its condition matches at most one row.
 bool has_unique_match(const FromItem& join) {
-  if (join.children[1].kind != FromKind::kTable) {
+  const FromItem& item = join.children[1];
+  if (item.kind != FromKind::kTable) {
     return false;
   }
-  const AccessChoice choice =
-      choose_access_path(join.children[1], split_conjunction(*join.condition));
-  return choice.selectivity == Selectivity::kUniqueKey &&
-         std::ranges::all_of(choice.path.equalities, &KeyEquality::has_single_value);
+  const VariableSet columns = make_variable_set(item.variables);
+  const Expressions conditions = split_conjunction(*join.condition);
+  const auto is_fixed_column = [&](catalog::AttributeNumber column) {
+    return column != 0 && std::ranges::any_of(conditions, [&](const Expression* condition) {
+             const auto comparison = match_comparison(*condition, columns);
+             return comparison && comparison->kind == ComparisonKind::kEqual &&
+                    is_variable_reference(*comparison->inner, item.variables.first + column - 1);
+           });
+  };
+  const auto is_fixed_key = [&](const catalog::Index& index) {
+    return index.is_unique && index.is_valid && index.predicate.empty() &&
+           std::ranges::all_of(index.columns, is_fixed_column);
+  };
+  return (item.table->primary_key && is_fixed_key(*item.table->primary_key)) ||
+         std::ranges::any_of(item.table->indexes, is_fixed_key);
 }
 
 // True if `join` adds neither rows nor values that `level` reads to those of its left side.
