@@ -73,7 +73,7 @@ class SubscriptionService::Launcher {
  private:
   void read_subscriptions() {
     subscriptions_.clear();
-    if (term_ == 0 || node_.get_cluster_version() < kFormatVersion2) {
+    if (term_ == 0 || node_.get_cluster_version() < kFormatVersion4) {
       return;
     }
     transaction::Transaction transaction(node_.get_database(), {.term = term_});

@@ -50,9 +50,9 @@ class SubscriptionStatement {
     transaction_.get_context().check_writable(command);
     transaction_.begin_statement();
     sql::Authorizer(session).check_superuser("create, alter or drop a subscription");
-    if (session.get_node().get_cluster_version() < kFormatVersion2) {
+    if (session.get_node().get_cluster_version() < kFormatVersion4) {
       throw Error(sql_state::kObjectNotInPrerequisiteState, "subscriptions need cluster version {}",
-                  kFormatVersion2)
+                  kFormatVersion4)
           .with_hint("Upgrade all nodes.");
     }
     lock_definitions();

@@ -86,7 +86,7 @@ void SubscriptionStore::write_subscription(Subscription& subscription) {
   subscription.system_identifier = node_.get_system_identifier();
   subscription.history_epoch = get_current_epoch();
   write_entry(make_key(SubscriptionKey::kDefinition, subscription.oid),
-              codec::encode(subscription, kFormatVersion2));
+              codec::encode(subscription, kFormatVersion4));
 }
 
 void SubscriptionStore::erase_subscription(Oid oid) {
@@ -106,14 +106,14 @@ SubscriptionProgress SubscriptionStore::read_progress(Oid oid) {
 }
 
 void SubscriptionStore::write_progress(Oid oid, const SubscriptionProgress& progress) {
-  write_entry(make_key(SubscriptionKey::kProgress, oid), codec::encode(progress, kFormatVersion2));
+  write_entry(make_key(SubscriptionKey::kProgress, oid), codec::encode(progress, kFormatVersion4));
 }
 
 void SubscriptionStore::lock_progress(Oid oid) { lock_progress_key(transaction_, oid); }
 
 bool SubscriptionStore::wait_for_progress(Oid oid, const SubscriptionProgress& progress) {
   const auto lock = lock_progress_key(transaction_, oid);
-  const bool is_appended = lock.pending_version.value == codec::encode(progress, kFormatVersion2);
+  const bool is_appended = lock.pending_version.value == codec::encode(progress, kFormatVersion4);
   transaction_.get_visibility().add_dependency(lock.pending_version.lsn);
   transaction_.get_context().get_primary_state().get_lock_table().release_lock(*lock.new_lock);
   return is_appended;
@@ -130,7 +130,7 @@ std::map<Oid, SubscribedTable> SubscriptionStore::list_tables(Oid oid) {
 
 void SubscriptionStore::write_table(Oid oid, const SubscribedTable& table) {
   write_entry(make_key(SubscriptionKey::kTable, oid, table.oid),
-              codec::encode(table, kFormatVersion2));
+              codec::encode(table, kFormatVersion4));
 }
 
 void SubscriptionStore::erase_table(Oid oid, Oid table_oid) {
