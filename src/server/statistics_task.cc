@@ -149,7 +149,7 @@ class StatisticsTask {
 void run_statistics_task(const ServerContext& server) {
   for (;; runtime::sleep_for(kPollInterval)) {
     const Term term = server.node.get_writable_term();
-    if (term == 0 || server.node.get_cluster_version() < kFormatVersion2) {
+    if (term == 0 || server.node.get_cluster_version() < kFormatVersion4) {
       continue;
     }
     for (StatisticsTask task(server, term); server.node.get_writable_term() == term;

@@ -10,17 +10,9 @@ import socket
 import psycopg
 import pytest
 
-<<<<<<< HEAD
 from harness.cluster import REPOSITORY, Cluster
 from harness.gateway import start_gateway
 from harness.system import run_command, wait_until
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from harness.cluster import REPOSITORY, Cluster
-from harness.system import run_command, wait_until
-=======
-from harness.cluster import REPOSITORY, Cluster
-from harness.system import run_command, wait_until
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 from tests.integration.node_support import read_until_closed
 from tests.integration.sql_outcome import read_outcome
 

@@ -11,14 +11,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-<<<<<<< HEAD
 from bench.memory import read_peak_memory
 from harness.system import wait_until
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from harness.system import wait_until
-=======
-from harness.system import wait_until
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 from tests.integration.sql_outcome import capture_outcome, make_outcome
 
 MIB = 1 << 20

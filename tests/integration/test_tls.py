@@ -8,14 +8,8 @@ import threading
 import psycopg
 import pytest
 
-<<<<<<< HEAD
 from harness.gateway import start_gateway
 from harness.system import CommandError, run_command, send_signal, wait_until
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from harness.system import CommandError, run_command, send_signal, wait_until
-=======
-from harness.system import CommandError, run_command, send_signal, wait_until
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 from tests.integration.node_support import open_socket, read_until_closed
 
 SSL_REQUEST = struct.pack("!II", 8, 80877103)

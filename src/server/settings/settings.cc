@@ -204,10 +204,13 @@ std::string Settings::export_values(bool is_committing) const {
     }
   }
   for (const auto& [name, setting] : custom_settings_) {
-    write_value(name, true, get_default(setting).text);
-    if (const auto entry = values.find(setting); entry != values.end()) {
-      write_value(name, false, entry->second.text);
+    // Release 0.3.0 refuses the default of a custom setting.
+    const std::string& default_text = get_default(setting).text;
+    if (!default_text.empty()) {
+      write_value(name, true, default_text);
     }
+    const auto entry = values.find(setting);
+    write_value(name, false, entry != values.end() ? entry->second.text : default_text);
   }
   return bytes;
 }

@@ -42,9 +42,9 @@ Value write_setting(const sql::FunctionCall& call, std::optional<std::string_vie
   const node::Node& node = get_session(call.session).get_node();
   transaction::Transaction& transaction = call.session.get_transaction();
   transaction.get_context().check_writable("a change of a cluster setting");
-  if (node.get_cluster_version() < kFormatVersion2) {
+  if (node.get_cluster_version() < kFormatVersion4) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "cluster settings need cluster version {}", kFormatVersion2)
+                "cluster settings need cluster version {}", kFormatVersion4)
         .with_hint("Upgrade all nodes.");
   }
   const Setting setting = resolve_setting(call[0].get_text());
