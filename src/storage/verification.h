@@ -1,8 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "common/file.h"
+
+namespace rocksdb {
+class FileSystem;
+}  // namespace rocksdb
 
 namespace walshift::storage {
 
@@ -11,7 +16,10 @@ namespace walshift::storage {
 void verify_store_file(const Path& path);
 
 // The same for a file of an open store, without recording corruption (common/corruption.h). Calls
-// `on_read`, which may wait and throw, after each read of a table file.
-void scan_store_file(const Path& path, const std::function<void(size_t size)>& on_read);
+// `on_read`, which may wait and throw, after each read of a table file. Throws XX001 also if a
+// compaction deletes the file meanwhile, and 58030 for a read error that does not indicate damage.
+// A null `file_system` is the operating system's.
+void scan_store_file(const Path& path, const std::function<void(size_t size)>& on_read,
+                     const std::shared_ptr<rocksdb::FileSystem>& file_system = nullptr);
 
 }  // namespace walshift::storage
