@@ -142,12 +142,30 @@ class FieldCursor {
   std::string_view field_;
 };
 
-// A row can refer to one value many times, and its encoding has a copy for each. Only those further
-// copies count, so that a stored row passes with any memory budget.
+// Identifies the contents that the copies of `value` share.
+const void* get_shared_address(const Value& value) {
+  if (value.is_external()) {
+    return &value.get_external();
+  }
+  switch (value.get_kind()) {
+    case Value::Kind::kArray:
+      return &value.get_array();
+    case Value::Kind::kRecord:
+      return &value.get_record();
+    case Value::Kind::kBytes:
+      return value.get_bytes().data();
+    default:
+      return nullptr;
+  }
+}
+
+}  // namespace
+
 void check_repeated_values(std::span<const Value> values) {
   const auto get_size = [](const Value& value) {
-    return value.get_kind() >= Value::Kind::kArray ? get_expanded_size(value)
-                                                   : value.get_shared_size();
+    return value.get_kind() >= Value::Kind::kArray && !value.is_external()
+               ? get_expanded_size(value)
+               : value.get_shared_size();
   };
   size_t size = 0;
   for (const Value& value : values) {
@@ -158,18 +176,10 @@ void check_repeated_values(std::span<const Value> values) {
   }
   std::set<const void*> addresses;
   for (const Value& value : values) {
-    const Value::Kind kind = value.get_kind();
-    const void* address = kind == Value::Kind::kArray ? static_cast<const void*>(&value.get_array())
-                          : kind == Value::Kind::kRecord
-                              ? static_cast<const void*>(&value.get_record())
-                          : kind == Value::Kind::kBytes ? value.get_bytes().data()
-                                                        : nullptr;
-    size -= addresses.insert(address).second ? get_size(value) : 0;
+    size -= addresses.insert(get_shared_address(value)).second ? get_size(value) : 0;
   }
   check_new_value_size(size);
 }
-
-}  // namespace
 
 void append_field(std::string& output, AttributeNumber attribute_number, const Value& value) {
   ByteWriter writer(output);

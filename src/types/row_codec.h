@@ -30,6 +30,11 @@ inline constexpr size_t kMaxInlineRowSize = 2000;
 // contents of an external value, not its reference.
 void append_field(std::string& output, AttributeNumber attribute_number, const Value& value);
 
+// A row can refer to one value many times, and its encoding has a copy for each. Throws the errors
+// of check_new_value_size for those further copies, so a stored row passes with any memory budget.
+// Loads no external value. append_row and encode_row call it.
+void check_repeated_values(std::span<const Value> values);
+
 void append_row(std::string& output, std::span<const Value> values);
 std::string encode_row(std::span<const Value> values);
 

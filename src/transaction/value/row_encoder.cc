@@ -40,6 +40,7 @@ std::string_view RowEncoder::encode_row(const types::Row& values, std::string_vi
                ? write_state_.copy_bytes(buffer)
                : encode_wide_row(values, old_values, References(values.size()));
   }
+  types::check_repeated_values(values);
   // These include the references of dropped columns, which `old_values` lacks.
   References old_references(values.size());
   for (const EncodedField& field : types::list_fields(old_row)) {
