@@ -7,20 +7,12 @@ import psycopg2
 import psycopg2.extras
 import pytest
 
-<<<<<<< HEAD
 from harness.server import format_lsn, parse_lsn
 from harness.system import wait_until
 from tests.integration.slot_support import collect_notices
 from tests.integration.test_decoding import peek_changes
 
 OPTIONS = "proto_version=1 publication_names=p"
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from harness.server import format_lsn, parse_lsn
-from harness.system import wait_until
-=======
-from harness.server import format_lsn, parse_lsn
-from harness.system import wait_until
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 
 @pytest.fixture

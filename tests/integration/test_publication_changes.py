@@ -8,19 +8,9 @@ import psycopg
 import psycopg2
 import pytest
 
-<<<<<<< HEAD
 from harness.system import wait_until
 from tests.integration.slot_support import (both_scopes, collect_notices, connect_with_scope,
                                             hold_injection_point, open_cursor)
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from harness.system import wait_until
-from tests.integration.slot_support import (both_scopes, connect_with_scope, hold_injection_point,
-                                            open_cursor)
-=======
-from harness.system import wait_until
-from tests.integration.slot_support import (both_scopes, connect_with_scope, hold_injection_point,
-                                            open_cursor)
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 from tests.integration.sql_outcome import capture_outcome
 from tests.integration.test_decoding import normalize_pgoutput, peek_changes
 from tests.integration.test_pgoutput_streams import open_stream, read_transaction
@@ -190,7 +180,6 @@ def test_slot_creation_takes_no_row_from_an_older_slot(publisher, scope, change,
     assert messages == [old_messages, old_messages, new_messages]
 
 
-<<<<<<< HEAD
 @pytest.mark.parametrize("role", ["primary", "standby"])
 def test_cluster_slot_has_the_row_that_a_local_snapshot_lacks(start_cluster, role):
     cluster = start_cluster(2)
@@ -219,9 +208,6 @@ def test_local_snapshot_beside_a_cluster_subscriber_needs_the_primary(start_clus
         copier.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput NOEXPORT_SNAPSHOT")
 
 
-||||||| f3cb858 (Restore the tree of 0.2.0)
-=======
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 def test_slot_of_a_standby_is_older_than_a_write_on_a_primary_that_lags(start_cluster):
     cluster = start_cluster(2)
     primary, [standby] = cluster.get_primary(), cluster.get_standbys()
