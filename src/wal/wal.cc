@@ -153,7 +153,7 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
 }
 
 void Wal::update_history_unlocked(const Record& record) {
-  const auto add_nonce = [&](size_t offset) {
+  const auto add_nonce = [&](size_t offset) REQUIRES(mutex_) {
     if (cluster_version_ >= kFormatVersion3 && record.payload.size() >= offset + sizeof(uint64_t)) {
       history_.add_nonce(record.start_lsn,
                          ByteReader(record.payload.substr(offset)).read_fixed<uint64_t>());
