@@ -33,7 +33,8 @@ void MissingKeyFilter::add_key(std::string_view key) {
 bool MissingKeyFilter::may_contain_key(std::string_view key) const {
   const LockGuard guard(mutex_);
   return !bits_.empty() &&
-         std::ranges::all_of(compute_bit_indexes(key), [&](size_t index) { return bits_[index]; });
+         std::ranges::all_of(compute_bit_indexes(key),
+                             [&](size_t index) REQUIRES(mutex_) { return bits_[index]; });
 }
 
 void MissingKeyFilter::mark_index_scanned(catalog::StorageId storage_id) {

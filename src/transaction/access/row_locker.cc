@@ -1,5 +1,6 @@
 #include "transaction/access/row_locker.h"
 
+#include "transaction/access/outdated_keys.h"
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
@@ -146,9 +147,16 @@ std::optional<LockedKey> RowLocker::lock_conflicting_key(const catalog::Table& t
   if (!key) {
     return std::nullopt;
   }
-  const LockedKey locked = keys_.lock_key(*key);
+  OutdatedKeyResolver resolver(context_, visibility_, reader_, keys_);
+  resolver.remove_outdated_entry(table, index, *key, /*written_row_key=*/{});
+  LockedKey locked = keys_.lock_key(*key);
   if (!locked.value) {
-    return std::nullopt;
+    const auto value =
+        resolver.find_missing_entry_value(table, index, *key, /*ignored_row_key=*/{});
+    if (!value) {
+      return std::nullopt;
+    }
+    locked.value = context_.get_write_state().copy_bytes(*value);
   }
   if (context_.is_repeatable_read() && locked.lsn > visibility_.get_snapshot_lsn()) {
     throw_concurrent_write("update");
