@@ -111,11 +111,11 @@ class ChoiceLister {
     return conditions;
   }
 
-  // False for a partial index that could lack a row that satisfies the conditions.
+  // False if the index could lack a row that satisfies the conditions.
   bool has_all_rows(const IndexMatcher& matcher) {
     const Expression* predicate = matcher.get_predicate();
     if (predicate == nullptr) {
-      return matcher.get_index().predicate.empty();
+      return matcher.is_bound();
     }
     const Expressions conditions = list_related_conditions(*predicate);
     if (is_implied(*predicate, conditions)) {

@@ -56,7 +56,7 @@ const transaction::StatisticsRegistry& PlanInputs::get_statistics() const {
 }
 
 bool PlanInputs::can_have_statistics() const {
-  return session_.get_transaction().get_database().get_cluster_version() >= kFormatVersion2;
+  return session_.get_transaction().get_database().get_cluster_version() >= kFormatVersion4;
 }
 
 const types::FormatOptions& PlanInputs::get_format_options() const {

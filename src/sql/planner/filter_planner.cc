@@ -116,6 +116,11 @@ double estimate_evaluation_cost(const Expression& expression, const Planner& pla
   return total;
 }
 
+Expressions list_ordered_expressions(Conjuncts conjuncts) {
+  order_conjuncts(conjuncts);
+  return list_expressions(conjuncts);
+}
+
 void add_filter(Candidate& plan, Expressions conditions, double selectivity,
                 const Planner& planner) {
   if (conditions.empty()) {
@@ -143,7 +148,7 @@ void add_conditions(Candidate& plan, const Conjuncts& conjuncts, const VariableS
       add_hashing_cost(plan, *conjunct.expression, planner.get_estimator());
     }
   }
-  add_filter(plan, list_expressions(filters),
+  add_filter(plan, list_ordered_expressions(filters),
              planner.get_estimator().estimate_selectivity(filters, variables), planner);
   for (const Conjunct& conjunct : subquery_tests) {
     // A hash join can change the order.
@@ -153,7 +158,7 @@ void add_conditions(Candidate& plan, const Conjuncts& conjuncts, const VariableS
 }
 
 void add_gate(Candidate& plan, const Conjuncts& conjuncts) {
-  if (Expressions conditions = list_expressions(conjuncts); !conditions.empty()) {
+  if (Expressions conditions = list_ordered_expressions(conjuncts); !conditions.empty()) {
     plan.set_root(NestedLoopJoin{Filter{SingleRow{}, std::move(conditions)}, std::move(plan.root)});
   }
 }

@@ -7,6 +7,9 @@ namespace walshift::sql {
 // Returns the cost of one evaluation, with that of its correlated subqueries.
 double estimate_evaluation_cost(const Expression& expression, const Planner& planner);
 
+// Returns the expressions that a filter evaluates for `conjuncts`, with the guards first.
+Expressions list_ordered_expressions(Conjuncts conjuncts);
+
 // Has no effect without `conditions`.
 void add_filter(Candidate& plan, Expressions conditions, double selectivity,
                 const Planner& planner);

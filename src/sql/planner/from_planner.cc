@@ -7,6 +7,7 @@
 #include "sql/planner/barrier.h"
 #include "sql/planner/filter_planner.h"
 #include "sql/planner/join_planner.h"
+#include "sql/planner/join_step.h"
 #include "sql/planner/query_planner.h"
 #include "sql/planner/scan_planner.h"
 #include "sql/planner/subquery_planner.h"
@@ -29,9 +30,12 @@ Candidate plan_functions(const FromItem& item, Planner& planner) {
     row_count = std::max(row_count, planner.get_estimator().estimate_result_count(function.call));
   }
   const VariableIndex last_variable = item.variables.first + item.variables.count - 1;
-  return make_source(FunctionScan{item.functions, item.has_ordinality ? std::optional(last_variable)
-                                                                      : std::nullopt},
-                     row_count);
+  Candidate plan =
+      make_source(FunctionScan{item.functions,
+                               item.has_ordinality ? std::optional(last_variable) : std::nullopt},
+                  row_count);
+  planner.add_stored_scan(plan, item);
+  return plan;
 }
 
 // For the items that no condition can enter.
@@ -89,6 +93,7 @@ Candidate plan_source(const FromItem& item, const Conjuncts& conjuncts, const Go
       return plan_barrier(item, conjuncts, goal, planner);
     default: {
       Candidate plan = plan_computed_rows(item, planner);
+      planner.mark_presence(plan, item);
       add_conditions(plan, conjuncts, planner.collect_live_variables(item), goal, planner);
       return plan;
     }
@@ -126,12 +131,22 @@ Candidate plan_source(const FromItem& item, const Conjuncts& conjuncts, const Go
   if (whole.ordered_key_count < plan.ordered_key_count || is_lookup(plan, whole)) {
     return;
   }
+  lookup.defers_key_errors = can_defer_key_errors(lookup.probes, lookup.keys);
   lookup.input = std::move(whole.root);
   whole.set_root(std::move(lookup));
-  add_filter(whole, list_expressions(other_conjuncts),
+  add_filter(whole, list_ordered_expressions(other_conjuncts),
              planner.get_estimator().estimate_selectivity(other_conjuncts, variables), planner);
   whole.is_cached = true;
   plan = std::move(whole);
+}
+
+// Removes and returns the conjuncts that must precede the side effects of `item`: those of an outer
+// join that read only its other side.
+[[gnu::noinline]] Conjuncts take_gate_conjuncts(Conjuncts& conjuncts, const FromItem& item,
+                                                Planner& planner) {
+  return has_scan_side_effects(planner.get_usage()) && has_scan_side_effects(Usage(item))
+             ? take_independent_conjuncts(conjuncts, planner.collect_live_variables(item))
+             : Conjuncts();
 }
 
 }  // namespace
@@ -141,7 +156,7 @@ Candidate plan_from(const FromItems& items, Conjuncts conjuncts, const Goal& goa
   if (items.empty()) {
     Candidate plan = make_source(SingleRow{}, 1);
     plan.has_at_most_one_row = true;
-    add_filter(plan, list_expressions(conjuncts), 1, planner);
+    add_filter(plan, list_ordered_expressions(conjuncts), 1, planner);
     return plan;
   }
   VariableSet variables;
@@ -156,13 +171,15 @@ Candidate plan_from(const FromItems& items, Conjuncts conjuncts, const Goal& goa
   return plan;
 }
 
-Candidate plan_new_item(const FromItem& item, const Conjuncts& conjuncts, const Goal& goal,
+Candidate plan_new_item(const FromItem& item, Conjuncts conjuncts, const Goal& goal,
                         Planner& planner) {
+  const Conjuncts gate_conjuncts = take_gate_conjuncts(conjuncts, item, planner);
   Candidate plan = plan_source(item, conjuncts, goal, planner);
   if (item.kind != FromKind::kJoin && !plan.has_outer_key && !plan.is_cached &&
       (goal.order.empty() || plan.ordered_key_count > 0)) {
     use_cached_lookup(plan, item, conjuncts, goal, planner);
   }
+  add_gate(plan, gate_conjuncts);
   return plan;
 }
 

@@ -9,7 +9,7 @@ Candidate plan_from(const FromItems& items, Conjuncts conjuncts, const Goal& goa
                     Planner& planner);
 
 // Serves Planner::plan_item.
-Candidate plan_new_item(const FromItem& item, const Conjuncts& conjuncts, const Goal& goal,
+Candidate plan_new_item(const FromItem& item, Conjuncts conjuncts, const Goal& goal,
                         Planner& planner);
 
 }  // namespace walshift::sql

@@ -126,7 +126,7 @@ class GroupingPlanner {
   Candidate plan_extremum(const AggregateCall& aggregate, double fraction) const {
     const bool is_maximum = aggregate.call.function->name == "max";
     if ((!is_maximum && aggregate.call.function->name != "min") || aggregate.filter ||
-        (planner_.get_usage().is_volatile && Usage(query_).is_volatile)) {
+        (has_scan_side_effects(planner_.get_usage()) && has_scan_side_effects(Usage(query_)))) {
       return {};
     }
     const Expression& argument = aggregate.call.arguments[0];

@@ -23,6 +23,8 @@ class IndexMatcher {
   IndexMatcher(const FromItem& item, const catalog::Index& index);
 
   const catalog::Index& get_index() const { return index_; }
+  // False if the binder has omitted the index's expressions, so that this statement may not use it.
+  bool is_bound() const { return bound_ != nullptr || !index_.has_expressions(); }
   // Returns null unless the index is partial.
   const Expression* get_predicate() const {
     return bound_ != nullptr && bound_->predicate ? &*bound_->predicate : nullptr;

@@ -14,15 +14,21 @@ bool is_equality(const Conjunct& conjunct) {
          conjunct.expression->function->name == "=" && is_infallible(*conjunct.expression);
 }
 
+bool has_volatile_condition(const FromItem& item) {
+  return item.kind == FromKind::kJoin &&
+         (Usage(item.condition).is_volatile ||
+          std::ranges::any_of(item.children, has_volatile_condition));
+}
+
 class GraphBuilder {
  public:
-  GraphBuilder(Conjuncts conjuncts, Planner& planner)
-      : conjuncts_(std::move(conjuncts)), planner_(planner) {}
+  explicit GraphBuilder(Planner& planner) : planner_(planner) {}
 
-  JoinGraph build_graph(const FromItems& items) {
+  JoinGraph build_graph(const FromItems& items, Conjuncts where_conjuncts) {
     for (const FromItem* item : items) {
       flatten_item(*item);
     }
+    conjuncts_ = merge_conjuncts(std::move(conjuncts_), std::move(where_conjuncts));
     derive_constants();
     for (JoinInput& input : graph_.inputs) {
       find_predecessors(input);
@@ -30,6 +36,7 @@ class GraphBuilder {
     for (Conjunct& conjunct : conjuncts_) {
       add_condition(std::move(conjunct));
     }
+    order_side_effects();
     return std::move(graph_);
   }
 
@@ -58,16 +65,12 @@ class GraphBuilder {
       return;
     }
     // A volatile condition would move above the outer join.
-    if (is_volatile_item(first)) {
+    if (planner_.get_usage().is_volatile && has_volatile_condition(first)) {
       add_input(first);
     } else {
       flatten_item(first);
     }
     add_nullable_input(second, planner_.list_conjuncts(item.condition));
-  }
-
-  [[gnu::noinline]] bool is_volatile_item(const FromItem& item) const {
-    return planner_.get_usage().is_volatile && Usage(item).is_volatile;
   }
 
   [[gnu::noinline]] void add_nullable_input(const FromItem& item, Conjuncts on_conjuncts) {
@@ -169,7 +172,7 @@ class GraphBuilder {
     runtime::yield_if_due();
     const size_t index = &input - graph_.inputs.data();
     const Usage usage(*input.item);
-    input.is_volatile = usage.is_volatile;
+    input.has_side_effects = has_scan_side_effects(usage);
     input.predecessors = find_inputs(usage.read_variables).reset(index);
     input.is_lateral = input.predecessors.any();
     for (const Conjunct& conjunct : input.on_conjuncts) {
@@ -222,6 +225,55 @@ class GraphBuilder {
     }
   }
 
+  // Returns the inputs that input `index` reads, and the earlier ones that are connected to those.
+  InputSet find_argument_inputs(size_t index) const {
+    std::vector<InputSet> links;
+    for (size_t i = 0; i < index; ++i) {
+      const JoinInput& input = graph_.inputs[i];
+      links.push_back(InputSet(input.predecessors).set(i));
+      if (input.is_nullable && input.predecessors.none()) {
+        links.back().set(i - 1);  // A nullable input cannot start the joins.
+      }
+      for (const JoinCondition& condition : input.conditions) {
+        if ((condition.inputs >> index).none()) {
+          links.push_back(condition.inputs);
+        }
+      }
+    }
+    InputSet inputs = graph_.inputs[index].predecessors;
+    const auto add_link = [&](const InputSet& link) {
+      const bool is_connected = (link & inputs).any();
+      inputs |= is_connected ? link : InputSet();
+      return is_connected;
+    };
+    while (std::erase_if(links, add_link) > 0) {
+      runtime::yield_if_due();
+    }
+    return inputs;
+  }
+
+  // The join order decides how often a LATERAL input runs. One with side effects therefore follows
+  // its argument inputs and precedes all others, whatever the costs are.
+  void order_side_effects() {
+    std::vector<std::pair<size_t, InputSet>> argument_inputs;
+    for (size_t i = 0; i < graph_.inputs.size(); ++i) {
+      if (graph_.inputs[i].is_lateral && graph_.inputs[i].has_side_effects) {
+        argument_inputs.emplace_back(i, find_argument_inputs(i));
+      }
+    }
+    InputSet ordered;
+    for (const auto& [index, arguments] : argument_inputs) {
+      ordered |= arguments;
+      graph_.inputs[index].predecessors |= ordered;
+      ordered.set(index);
+      for (size_t i = 0; i < graph_.inputs.size(); ++i) {
+        if (!ordered[i]) {
+          graph_.inputs[i].predecessors.set(index);
+        }
+      }
+    }
+  }
+
   Conjuncts conjuncts_;
   Planner& planner_;
   JoinGraph graph_;
@@ -231,7 +283,7 @@ class GraphBuilder {
 }  // namespace
 
 JoinGraph build_join_graph(const FromItems& items, Conjuncts conjuncts, Planner& planner) {
-  return GraphBuilder(std::move(conjuncts), planner).build_graph(items);
+  return GraphBuilder(planner).build_graph(items, std::move(conjuncts));
 }
 
 }  // namespace walshift::sql

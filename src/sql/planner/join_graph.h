@@ -23,7 +23,7 @@ struct JoinInput {
   VariableSet variables;
   bool is_nullable = false;  // The input is the nullable side of an outer join.
   Conjuncts on_conjuncts;    // Of that join.
-  bool is_volatile = false;
+  bool has_side_effects = false;
   bool is_lateral = false;
   InputSet predecessors;  // They must be joined earlier.
   InputSet neighbors;     // The predecessors, and the inputs that `conditions` read.
@@ -35,7 +35,8 @@ struct JoinInput {
 struct JoinGraph {
   std::vector<JoinInput> inputs;
   Conjuncts constant_conjuncts;  // They read no input.
-  Conjuncts volatile_conjuncts;  // They follow all joins.
+  // They follow all joins, unless they can limit the side effects of a LATERAL input.
+  Conjuncts volatile_conjuncts;
 };
 
 JoinGraph build_join_graph(const FromItems& items, Conjuncts conjuncts, Planner& planner);

@@ -89,15 +89,28 @@ class JoinOrderSearch {
 
 Candidate plan_joins(const FromItems& items, const Conjuncts& conjuncts, const Goal& goal,
                      Planner& planner) {
-  const JoinGraph graph = build_join_graph(items, conjuncts, planner);
+  JoinGraph graph = build_join_graph(items, conjuncts, planner);
   JoinStepPlanner steps(graph, goal, planner);
   Candidate plan;
   InputSet joined;
   VariableSet variables;
+  VariableSet pending_variables;
+  for (const JoinInput& input : graph.inputs) {
+    pending_variables.insert(input.variables.begin(), input.variables.end());
+  }
   for (const size_t index : JoinOrderSearch(graph, goal, steps).find_order()) {
+    const JoinInput& input = graph.inputs[index];
+    if (input.is_lateral && input.has_side_effects) {
+      add_conditions(
+          plan, take_independent_conjuncts(graph.volatile_conjuncts, pending_variables, variables),
+          variables, goal, planner);
+    }
     steps.build_step(plan, joined, variables, index);
     joined.set(index);
-    variables.insert(graph.inputs[index].variables.begin(), graph.inputs[index].variables.end());
+    for (const VariableIndex variable : input.variables) {
+      variables.insert(variable);
+      pending_variables.erase(variable);
+    }
   }
   add_conditions(plan, graph.volatile_conjuncts, variables, goal, planner);
   add_gate(plan, graph.constant_conjuncts);

@@ -1,6 +1,7 @@
 #include "sql/planner/join_step.h"
 
 #include "sql/planner/filter_planner.h"
+#include "sql/planner/infallible.h"
 
 namespace walshift::sql {
 namespace {
@@ -23,6 +24,7 @@ Estimate estimate_nested_loop(const Estimate& left, const Candidate& right) {
 void omit_key_columns(HashJoin& join, const Planner& planner) {
   for (const Expression* key : join.right_keys) {
     if (key->kind == ExpressionKind::kVariable && !planner.locks_rows() &&
+        join.unhashed_conditions.empty() &&
         !planner.get_usage().repeatedly_read_variables.contains(key->index)) {
       std::erase(join.right_variables, key->index);
     }
@@ -31,12 +33,20 @@ void omit_key_columns(HashJoin& join, const Planner& planner) {
 
 }  // namespace
 
+bool can_defer_key_errors(Expressions keys, const Expressions& other_keys) {
+  std::ranges::copy(other_keys, std::back_inserter(keys));
+  return std::ranges::any_of(keys, [](const Expression* key) { return !is_infallible(*key); }) &&
+         std::ranges::all_of(keys,
+                             [](const Expression* key) { return Usage(*key).subqueries.empty(); });
+}
+
 HashJoin make_hash_join(JoinKind kind, const Conjuncts& conjuncts,
                         const VariableSet& left_variables, const VariableSet& right_variables) {
   HashJoin join{.kind = kind,
                 .left_variables = list_variables(left_variables),
                 .right_variables = list_variables(right_variables)};
-  for (const Expression* condition : list_expressions(conjuncts)) {
+  Expressions conditions = list_ordered_expressions(conjuncts);
+  for (const Expression* condition : conditions) {
     const auto comparison = match_comparison(*condition, right_variables);
     if (comparison && comparison->kind == ComparisonKind::kEqual &&
         !Usage(*comparison->inner).reads_any(left_variables)) {
@@ -45,6 +55,9 @@ HashJoin make_hash_join(JoinKind kind, const Conjuncts& conjuncts,
     } else {
       join.conditions.push_back(condition);
     }
+  }
+  if (conditions.size() > 1 && can_defer_key_errors(join.left_keys, join.right_keys)) {
+    join.unhashed_conditions = std::move(conditions);
   }
   return join;
 }
@@ -130,7 +143,7 @@ std::optional<JoinStepPlanner::Step> JoinStepPlanner::plan_later_step(const Cand
   const bool can_hash = goal_.order.empty() && !input.is_lateral;
   if (access.lookup &&
       (input.is_lateral ||
-       (!input.is_volatile && (!can_hash || is_lookup(*access.lookup, access.whole))))) {
+       (!input.has_side_effects && (!can_hash || is_lookup(*access.lookup, access.whole))))) {
     consider_method(Method::kNestedLoop, *access.lookup,
                     estimate_nested_loop(left.estimate, *access.lookup));
   }
@@ -189,7 +202,7 @@ void JoinStepPlanner::build_step(Candidate& plan, const InputSet& joined,
     omit_key_columns(join, planner_);
     result.set_root(std::move(join));
   }
-  add_filter(result, list_expressions(access.late_conjuncts), 1, planner_);
+  add_filter(result, list_ordered_expressions(access.late_conjuncts), 1, planner_);
   plan = std::move(result);
 }
 

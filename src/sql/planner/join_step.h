@@ -7,6 +7,9 @@
 
 namespace walshift::sql {
 
+// True if a key can fail, and all keys can be evaluated again afterward, which a subquery cannot.
+bool can_defer_key_errors(Expressions keys, const Expressions& other_keys);
+
 // Turns the equalities between the two sides into hash keys, and the rest into conditions.
 HashJoin make_hash_join(JoinKind kind, const Conjuncts& conjuncts,
                         const VariableSet& left_variables, const VariableSet& right_variables);

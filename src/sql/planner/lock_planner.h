@@ -11,7 +11,8 @@ bool has_row_locks(const FromItem& item);
 void add_row_locks(Candidate& plan, const FromItems& items, const std::optional<Expression>& where,
                    Planner& planner);
 
-// After add_row_locks, omits the read of the snapshot if `where` gives the row's primary key.
+// For UPDATE and DELETE. After add_row_locks, omits the read of the snapshot if `where` gives the
+// row's primary key.
 void use_locking_lookup(Candidate& plan, const FromItems& items,
                         const std::optional<Expression>& where, Planner& planner);
 

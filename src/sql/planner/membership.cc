@@ -3,6 +3,7 @@
 #include "sql/executor/relational.h"
 #include "sql/planner/filter_planner.h"
 #include "sql/planner/from_planner.h"
+#include "sql/planner/infallible.h"
 #include "sql/planner/pushdown.h"
 #include "sql/planner/query_planner.h"
 
@@ -83,7 +84,9 @@ std::optional<MembershipTest> plan_any_test(const Expression& any_test, Planner&
   Estimate& estimate = test.rows.estimate;
   if (any_test.query) {
     estimate = planner.get_subplan_estimate(*any_test.query);
-    test.probe = plan_probe(any_test, planner);
+    if (candidates.row_locked_tables.empty()) {
+      test.probe = plan_probe(any_test, planner);
+    }
     if (!test.probe.root && !candidates.is_correlated()) {
       estimate = {estimate.row_count};  // Every plan runs the subquery once.
     }
@@ -125,10 +128,18 @@ std::optional<MembershipTest> plan_existence_test(const Expression& subquery, Pl
   const VariableSet variables = planner.collect_live_variables(*query.from);
   MembershipTest test;
   Conjuncts local_conjuncts;
+  Expressions correlated_conditions;
   for (Conjunct& conjunct : planner.list_conjuncts(query.where)) {
-    if (!Usage(*conjunct.expression).is_correlated(variables)) {
+    if (Usage(*conjunct.expression).is_correlated(variables)) {
+      correlated_conditions.push_back(conjunct.expression);
+    } else {
       local_conjuncts.push_back(std::move(conjunct));
-    } else if (const auto key = match_correlation_key(*conjunct.expression, variables)) {
+    }
+  }
+  for (const Expression* condition : correlated_conditions) {
+    // A key is computed for all rows, so another of these conditions could not guard it.
+    if (const auto key = match_correlation_key(*condition, variables);
+        key && (correlated_conditions.size() == 1 || is_infallible(*condition))) {
       test.outer_keys.push_back(key->outer);
       test.inner_keys.push_back(key->inner);
     } else {

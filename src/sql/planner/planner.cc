@@ -2,12 +2,16 @@
 
 #include "common/bytes.h"
 #include "runtime/task.h"
+#include "sql/binder/expression_builder.h"
 #include "sql/binder/statement_body.h"
+#include "sql/executor/relational.h"
+#include "sql/executor/sources.h"
 #include "sql/planner/from_planner.h"
 #include "sql/planner/infallible.h"
 #include "sql/planner/lock_planner.h"
 #include "sql/planner/membership.h"
 #include "sql/planner/query_planner.h"
+#include "sql/planner/semi_joins.h"
 
 namespace walshift::sql {
 namespace {
@@ -79,6 +83,11 @@ void mark_truth_tests(const Expression& condition, Subplans& subplans) {
   }
 }
 
+bool updates_conflicting_rows(const BoundStatement& statement) {
+  const auto* insert = std::get_if<Insert>(&statement.body);
+  return insert != nullptr && insert->on_conflict && !insert->on_conflict->assignments.empty();
+}
+
 Candidate plan_body(const Query& query, const FromItem*, Planner& planner, PhysicalPlan& plan) {
   plan.outputs = planner.allocate_variables(query.visible_count);
   return plan_query(query, plan.outputs, {}, planner);
@@ -109,6 +118,7 @@ std::shared_ptr<const PhysicalPlan> plan_statement(const BoundStatement& stateme
   const auto plan = std::make_shared<PhysicalPlan>();
   plan->variable_count = statement.variable_types.size();
   Planner planner(statement, target, inputs, *plan);
+  plan->subplans.locks_rows = planner.locks_rows() || updates_conflicting_rows(statement);
   planner.plan_subplans();
   const auto plan_root = [&](const auto& body) { return plan_body(body, target, planner, *plan); };
   plan->root = std::visit(plan_root, statement.body).root;
@@ -154,12 +164,43 @@ std::optional<VariableIndex> Planner::get_row_key_variable(const FromItem& item)
   return entry->second;
 }
 
+std::optional<VariableIndex> Planner::get_presence_variable(const FromItem& item) {
+  if (usage_.row_locked_tables.empty()) {
+    return std::nullopt;
+  }
+  const auto [entry, is_new] = presence_variables_.try_emplace(&item);
+  if (is_new && is_recomputed_item(item)) {
+    entry->second = allocate_variables(1).first;
+  }
+  return entry->second;
+}
+
+void Planner::mark_presence(Candidate& plan, const FromItem& item) {
+  static const Expression kTrue = make_boolean(true);
+  if (const auto variable = get_presence_variable(item)) {
+    plan.set_root(Project{std::move(plan.root), {&kTrue}, {*variable}});
+  }
+}
+
+void Planner::add_stored_scan(Candidate& plan, const FromItem& item) {
+  if (stored_scans_.items.contains(&item)) {
+    plan.set_root(
+        StoredScan{std::move(plan.root), &item, list_variables(collect_live_variables(item))});
+  }
+}
+
 VariableSet Planner::collect_live_variables(const FromItem& item) {
   VariableSet variables = make_variable_set(item.variables);
   absl::erase_if(variables,
                  [&](VariableIndex variable) { return !usage_.read_variables.contains(variable); });
   if (const auto row_key_variable = get_row_key_variable(item)) {
     variables.insert(*row_key_variable);
+  }
+  if (const auto presence_variable = get_presence_variable(item)) {
+    variables.insert(*presence_variable);
+    if (item.query && item.query->from) {
+      variables.merge(collect_live_variables(*item.query->from));
+    }
   }
   for (const FromItem& child : item.children) {
     variables.merge(collect_live_variables(child));
@@ -187,6 +228,13 @@ Candidate Planner::plan_item(const FromItem& item, const Conjuncts& conjuncts, c
   }
   Candidate plan = plan_new_item(item, conjuncts, goal, *this);
   item_plans_.emplace(std::move(request), plan);
+  return plan;
+}
+
+Candidate Planner::plan_unshared_item(const FromItem& item, const Conjuncts& conjuncts) {
+  auto shared_plans = std::exchange(item_plans_, {});
+  Candidate plan = plan_item(item, conjuncts);
+  item_plans_ = std::move(shared_plans);
   return plan;
 }
 

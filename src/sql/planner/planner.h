@@ -36,6 +36,12 @@ class Planner {
   // Returns the variables that `item` sets and something reads.
   VariableSet collect_live_variables(const FromItem& item);
 
+  // Makes `plan`, which produces the rows of `item`, set the item's presence variable if it has
+  // one.
+  void mark_presence(Candidate& plan, const FromItem& item);
+  // Stores the rows of `plan` if `item` is one of the StoredScans.
+  void add_stored_scan(Candidate& plan, const FromItem& item);
+
   // Splits `condition`, without the alternatives that the parameters rule out.
   Conjuncts list_conjuncts(const std::optional<Expression>& condition);
 
@@ -57,6 +63,9 @@ class Planner {
 
   // The result applies all of `conjuncts`. Equal calls share their work.
   Candidate plan_item(const FromItem& item, const Conjuncts& conjuncts, const Goal& goal = {});
+  // Like plan_item, but the result shares no operator with other plans, so it can run while those
+  // are suspended.
+  Candidate plan_unshared_item(const FromItem& item, const Conjuncts& conjuncts);
   // False once so many items have been planned that each should get only its simplest plan.
   bool can_try_alternatives() const;
 

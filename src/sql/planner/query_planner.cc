@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "runtime/task.h"
+#include "sql/binder/equality.h"
 #include "sql/executor/join.h"
 #include "sql/executor/relational.h"
 #include "sql/executor/runs.h"
@@ -39,6 +41,18 @@ bool has_late_outputs(const Query& query) {
   }
   const Usage usage(query.outputs);
   return usage.is_volatile || (query.limit && !usage.subqueries.empty());
+}
+
+// Calls with equal keys share one sort, so they agree on the order of peers and on volatile keys.
+std::vector<std::vector<const WindowCall*>> group_window_calls(const Query& query) {
+  std::vector<std::vector<const WindowCall*>> groups;
+  for (const WindowCall& call : query.windows) {
+    runtime::yield_if_due();
+    const auto group = std::ranges::find_if(
+        groups, [&](const auto& calls) { return have_equal_keys(*calls.front(), call); });
+    (group != groups.end() ? *group : groups.emplace_back()).push_back(&call);
+  }
+  return groups;
 }
 
 Distinct::InputOrder classify_distinct_order(const Query& query) {
@@ -83,7 +97,7 @@ class QueryPlanner {
     add_windows_and_functions();
     add_outputs();
     add_limit();
-    add_common_table_scope();
+    add_scopes();
     if (!order_.empty()) {
       plan_.ordered_key_count =
           locks_rows_ ? 0  // The newer version of a row can have other keys.
@@ -139,11 +153,19 @@ class QueryPlanner {
     if (query_.from && !query_.is_grouped) {
       inputs_ = list_variables(planner_.collect_live_variables(*query_.from));
     }
-    for (const WindowCall& call : query_.windows) {
+    // An output can read the value of a key. See share_window_keys in rewriter.cc.
+    const auto save_key = [&](const Expression& key) {
+      if (key.kind == ExpressionKind::kLet) {
+        inputs_.push_back(key.index);
+      }
+    };
+    for (const std::vector<const WindowCall*>& calls : group_window_calls(query_)) {
+      std::ranges::for_each(calls[0]->partition_by, save_key);
+      std::ranges::for_each(calls[0]->order_by, save_key, &SortKey::expression);
       plan_.add_blocking_cost(
           cost::estimate_sort(plan_.estimate.row_count, plan_.estimate.row_count));
-      plan_.set_root(Window{std::move(plan_.root), &call, inputs_});
-      inputs_.push_back(call.variable);
+      plan_.set_root(Window{std::move(plan_.root), calls, inputs_});
+      std::ranges::transform(calls, std::back_inserter(inputs_), &WindowCall::variable);
     }
     if (!query_.row_functions.empty() && !postpones_functions_) {
       add_row_functions();
@@ -178,9 +200,6 @@ class QueryPlanner {
     const bool is_ordered = plan_.ordered_key_count >= order_.size();
     if (locks_rows_ && is_ordered && !postpones_functions_) {
       add_row_locks(plan_, {&*query_.from}, query_.where, planner_);
-      if (order_.empty() && query_.row_functions.empty()) {
-        use_locking_lookup(plan_, {&*query_.from}, query_.where, planner_);
-      }
       return add_projection([](size_t) { return true; });
     }
     const bool postpones_outputs = locks_rows_ || postpones_functions_ || has_late_outputs(query_);
@@ -267,7 +286,11 @@ class QueryPlanner {
     plan_.set_root(Limit{std::move(plan_.root), &query_, *row_count_variable_});
   }
 
-  [[gnu::noinline]] void add_common_table_scope() {
+  [[gnu::noinline]] void add_scopes() {
+    const auto& discarded_items = planner_.get_stored_scans().discarded_items;
+    if (const auto entry = discarded_items.find(&query_); entry != discarded_items.end()) {
+      plan_.set_root(StoredScanScope{std::move(plan_.root), entry->second});
+    }
     std::vector<const CommonTable*> correlated_tables;
     for (const auto& table : query_.common_tables) {
       if (Usage(*table).is_correlated()) {

@@ -1,6 +1,7 @@
 #include "sql/planner/restrictions.h"
 
 #include "runtime/task.h"
+#include "sql/planner/infallible.h"
 
 namespace walshift::sql {
 namespace {
@@ -19,6 +20,13 @@ bool differ_only_in_equality(const KeyCondition& inclusive, const KeyCondition& 
          inclusive.is_exact() && strict.is_exact() &&
          are_expressions_equal(*inclusive.operand, *strict.operand) &&
          are_expressions_equal(*inclusive.value, *strict.value);
+}
+
+bool can_fail(const Restriction& restriction) {
+  if (const MembershipTest* driver = restriction.driver) {
+    return driver->array == nullptr || !is_infallible(*restriction.origin);
+  }
+  return restriction.condition.value != nullptr && !is_infallible(*restriction.condition.value);
 }
 
 class RestrictionCollector {
@@ -81,11 +89,22 @@ class RestrictionCollector {
       if (nested != nullptr) {
         expand_disjunction(*nested, std::move(alternative), alternatives);
       } else {
+        remove_guarded_restrictions(alternative);
         alternatives.push_back(std::move(alternative));
       }
       if (operand == disjunction.arguments.data()) {
         add_remaining_equality(*operand, context);
       }
+    }
+  }
+
+  // A scan computes the ranges of all alternatives before it evaluates any condition, such as the
+  // first one in `$1 <> 0 AND a = 1 / $1`.
+  void remove_guarded_restrictions(Alternative& alternative) const {
+    if (std::ranges::any_of(alternative.conditions, [&](const Expression* condition) {
+          return !Usage(*condition).reads_any(variables_);
+        })) {
+      std::erase_if(alternative.restrictions, can_fail);
     }
   }
 

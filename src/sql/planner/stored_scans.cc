@@ -5,20 +5,7 @@
 namespace walshift::sql {
 namespace {
 
-// True if PostgreSQL merges the query path[`index`] into a join of the enclosing query.
-bool is_merged_query(const Usage::Path& path, size_t index, const Usage& statement_usage) {
-  const Query* query = std::get<const Query*>(path[index]);
-  const auto* parent = index > 0 ? std::get_if<const FromItem*>(&path[index - 1]) : nullptr;
-  const bool is_joined =
-      (statement_usage.tested_subqueries.contains(query) && !Usage(query->from).is_correlated()) ||
-      (parent != nullptr && (*parent)->query.get() == query);
-  return is_joined && !query->is_grouped && query->windows.empty() &&
-         query->row_functions.empty() && query->distinct_outputs.empty() &&
-         query->order_by.empty() && !query->limit && !query->offset &&
-         !Usage(query->outputs).is_volatile;
-}
-
-void add_item(const Usage::Path& path, const Usage& statement_usage, StoredScans& scans) {
+void add_item(const Usage::Path& path, StoredScans& scans) {
   const FromItem* item = std::get<const FromItem*>(path.back());
   const Usage item_usage(*item);
   VariableSet arguments = item_usage.read_variables;
@@ -40,8 +27,7 @@ void add_item(const Usage::Path& path, const Usage& statement_usage, StoredScans
     const auto is_outer = [&](VariableIndex variable) { return !usage.defines_variable(variable); };
     const auto* query = std::get_if<const Query*>(&path[i]);
     if (query == nullptr || (std::none_of(arguments.begin(), arguments.end(), is_outer) &&
-                             !(runs_with_its_query && usage.is_correlated() &&
-                               !is_merged_query(path, i, statement_usage)))) {
+                             !(runs_with_its_query && usage.is_correlated()))) {
       is_repeated |= usage.is_correlated(outer_variables);
       continue;
     }
@@ -51,9 +37,6 @@ void add_item(const Usage::Path& path, const Usage& statement_usage, StoredScans
     absl::erase_if(outer_variables, std::not_fn(is_outer));
     is_repeated = false;
   }
-  // An index lookup of the other side of its join repeats a subquery without FROM.
-  is_repeated |= item->query && !item->query->from && path.size() > 1 &&
-                 std::holds_alternative<const FromItem*>(path[path.size() - 2]);
   // The remaining arguments come from the item's own FROM clause.
   if (is_repeated && arguments.empty()) {
     scans.items.insert(item);
@@ -68,7 +51,7 @@ void add_item(const Usage::Path& path, const Usage& statement_usage, StoredScans
 StoredScans find_stored_scans(const Usage& usage) {
   StoredScans scans;
   for (const Usage::Path& path : usage.side_effect_paths) {
-    add_item(path, usage, scans);
+    add_item(path, scans);
   }
   return scans;
 }

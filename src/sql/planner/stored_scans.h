@@ -14,6 +14,12 @@ struct StoredScans {
   absl::flat_hash_map<const Query*, std::vector<const FromItem*>> discarded_items;
 };
 
+// True if the part calls a volatile function, or has a subquery in FROM that locks rows. A plan may
+// not repeat such a part for its own convenience.
+inline bool has_scan_side_effects(const Usage& usage) {
+  return usage.is_volatile || !usage.side_effect_paths.empty();
+}
+
 // `usage` is that of a whole statement.
 StoredScans find_stored_scans(const Usage& usage);
 

@@ -32,13 +32,23 @@ class SubqueryPlanner {
       : item_(item), conjuncts_(std::move(conjuncts)), planner_(planner) {}
 
   Candidate plan_item(const Goal& goal) {
-    Candidate plan = item_.kind == FromKind::kSubquery ? plan_operand(*item_.query, goal)
-                                                       : plan_set_operation(goal);
+    Candidate plan =
+        item_.kind == FromKind::kSubquery ? plan_subquery(goal) : plan_set_operation(goal);
     add_conditions(plan, outer_conjuncts_, planner_.collect_live_variables(item_), goal, planner_);
     return plan;
   }
 
  private:
+  Candidate plan_subquery(const Goal& goal) {
+    // Stored rows serve all later scans, whose outer variables differ.
+    Candidate plan = planner_.get_stored_scans().items.contains(&item_)
+                         ? plan_query(*item_.query, item_.variables, {}, planner_)
+                         : plan_operand(*item_.query, goal);
+    planner_.add_stored_scan(plan, item_);
+    planner_.mark_presence(plan, item_);
+    return plan;
+  }
+
   Candidate plan_set_operation(Goal goal) {
     if (item_.set_operator != SetOperator::kUnion || !item_.keeps_duplicates ||
         goal.order.empty()) {
