@@ -145,7 +145,7 @@ void store_sequence(catalog::Sequence sequence, Context& context, bool keeps_cou
                 sequence.minimum_value, sequence.maximum_value);
     if (!keeps_counter) {
       sequence.counter_id = context.allocate_oid();
-      context.get_transaction().copy_sequence_position(*original, sequence);
+      context.get_transaction().get_sequences().copy_position(*original, sequence);
     }
   }
   context.put_object(std::move(sequence));

@@ -57,7 +57,7 @@ class Migration {
         }
         const catalog::TablePtr table = open_table(oid, LockMode::kAccessShare);
         const catalog::Index* index = table != nullptr ? table->find_index(candidate.oid) : nullptr;
-        if (index != nullptr && !transaction_.verify_index(*table, *index)) {
+        if (index != nullptr && !transaction_.get_schema_writer().verify_index(*table, *index)) {
           outdated_index_oids_.insert(index->oid);
         } else if (index != nullptr &&
                    transaction_.get_database().get_cluster_version() >= kFormatVersion3) {
@@ -247,7 +247,8 @@ class Migration {
         }
       }
       if (has_changed) {
-        transaction_.change_catalog(std::array{catalog::make_put_change(std::move(publication))});
+        transaction_.get_schema_writer().change_catalog(
+            std::array{catalog::make_put_change(std::move(publication))});
       }
     }
     return table_oids;
