@@ -75,6 +75,24 @@ bool can_guard(const Conjunct& conjunct) {
   return is_guard_operand(is_match ? condition.arguments[0] : condition);
 }
 
+// Approximates PostgreSQL's cost, in which a correlated subquery outweighs any usual expression.
+size_t count_calls(const Expression& condition) {
+  constexpr size_t kSubqueryCallCount = 100;
+  size_t count = 0;
+  visit_nodes(condition, [&](const Expression& node) {
+    if (node.query) {
+      count += Usage(*node.query).is_correlated() ? kSubqueryCallCount : 0;
+    } else if (node.kind == ExpressionKind::kCast && !is_foldable(node)) {
+      const bool is_from_string = types::is_string_type(node.arguments[0].type.oid);
+      // A cast to or from a string calls an output and an input function.
+      count += is_from_string != types::is_string_type(node.type.oid) ? 2 : !is_from_string;
+    } else if (node.function != nullptr) {
+      count += !is_foldable(node);
+    }
+  });
+  return count;
+}
+
 std::optional<Comparison> match_operator(const Expression& expression,
                                          const VariableSet& inner_variables,
                                          std::span<const ComparisonOperator> operators) {
@@ -160,6 +178,28 @@ Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& va
     (is_independent ? independent : conjuncts).push_back(std::move(conjunct));
   }
   return independent;
+}
+
+Conjuncts merge_conjuncts(Conjuncts on_conjuncts, Conjuncts where_conjuncts) {
+  // For each conjunct of WHERE, the lowest cost among it and the later ones that can fail.
+  std::vector<size_t> min_call_counts(where_conjuncts.size() + 1, SIZE_MAX);
+  for (size_t i = on_conjuncts.empty() ? 0 : where_conjuncts.size(); i-- > 0;) {
+    const Conjunct& conjunct = where_conjuncts[i];
+    min_call_counts[i] = std::min(
+        min_call_counts[i + 1], can_guard(conjunct) ? SIZE_MAX : count_calls(*conjunct.expression));
+  }
+  Conjuncts merged;
+  size_t index = 0;
+  for (Conjunct& conjunct : on_conjuncts) {
+    for (const size_t count = count_calls(*conjunct.expression); min_call_counts[index] < count;) {
+      merged.push_back(std::move(where_conjuncts[index++]));
+    }
+    merged.push_back(std::move(conjunct));
+  }
+  while (index < where_conjuncts.size()) {
+    merged.push_back(std::move(where_conjuncts[index++]));
+  }
+  return merged;
 }
 
 void order_conjuncts(Conjuncts& conjuncts) {

@@ -52,6 +52,10 @@ void move_matches_first(std::vector<Element>& elements, const auto& is_match) {
   std::ranges::move(others, std::back_inserter(elements));
 }
 
+// Keeps the order within each clause. As in PostgreSQL, ON comes first unless WHERE has fewer
+// calls, so either clause can guard the other.
+Conjuncts merge_conjuncts(Conjuncts on_conjuncts, Conjuncts where_conjuncts);
+
 // Puts the conjuncts that cannot fail first, so that they guard the others, and the volatile ones
 // last. Keeps the order within each class.
 void order_conjuncts(Conjuncts& conjuncts);

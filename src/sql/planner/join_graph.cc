@@ -28,7 +28,7 @@ class GraphBuilder {
     for (const FromItem* item : items) {
       flatten_item(*item);
     }
-    std::ranges::move(where_conjuncts, std::back_inserter(conjuncts_));
+    conjuncts_ = merge_conjuncts(std::move(conjuncts_), std::move(where_conjuncts));
     derive_constants();
     for (JoinInput& input : graph_.inputs) {
       find_predecessors(input);
