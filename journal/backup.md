@@ -28,13 +28,3 @@ reused id, it could take a live member for a removed one and make it exit.
 
 **Only the first node is restored**, as a forced primary, and the others reseed. That works unchanged
 for a fleet. Hard links between local nodes would be faster, but one damaged block would hit all copies.
-
-## Details of the implementation
-
-A backup has a node's `control`, `store/` and `wal/`, its time in `backup_label`, and `backup_manifest`, which
-is written last. That is a state file like `control`, with an entry for each other file: its relative path
-(string), size (varint) and checksum (8). The checksum is XXH3 over blocks of 1 MiB, each seeded with the
-previous result.
-
-An archive has the files `SYSTEM_IDENTIFIER/HOUR/START_LSN-END_LSN-TERM.walz`: a header
-(`src/archive/archive_file.h`) and whole records, compressed with Zstandard. Files may overlap.

@@ -64,20 +64,3 @@ and nobody waits for a commit. Local files follow the applied version instead, w
 
 The primary counts only connected members. A version remembered from an earlier connection could belong
 to a node that has since been rolled back.
-
-## Details of the implementation
-
-Consensus messages, memberships, the term history, slots, slot operations and catalog objects share one codec.
-Each type lists its fields once, and a field's number is its index in that list, from 1
-(`src/common/codec_fields.h`).
-
-Version 1 writes the fields in order, without tags. Version 2 writes the bytes `FF 00` and then a Protocol
-Buffers field, whose number is the version and whose value is the struct as a message.
-
-The **cluster version** is that of the last `cluster_version` record, or 1. It limits the format of later
-records and, once it is committed, of local files. The primary raises it as soon as every member is connected
-with a newer version. Messages use the newest version that both peers support, which must be at least the
-cluster version.
-
-`wal/terms` has the cluster version as its format version, so an older binary refuses the directory
-([upgrade](../docs/installation.md#upgrade)).

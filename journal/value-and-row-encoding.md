@@ -31,22 +31,3 @@ Two assumptions were wrong:
 - `anyarray` cannot be derived from its element type, because `int2vector` and `smallint[]` share one.
 
 The remaining case is the unused scale field in the binary form of an infinite `numeric`. In the other 258 at least one side reports an error, mostly because Walshift lacks the overload or refuses it.
-
-## Details of the implementation
-
-A key starts with a varint storage id. Column values in a key are encoded so that byte order is SQL order
-(`src/types/key_codec.h`). A value starts with the LSN that wrote it, as a varint.
-
-| Key after the storage id | Value after the LSN |
-|---|---|
-| A row's primary key, or its row id if the table has none | The row |
-| The columns of a unique index | The primary key or row id |
-| The columns of another index, or a unique key with a null, then the primary key or row id | Empty |
-| In storage 0, a kind (1) and a big-endian number (8) | The catalog's history, sequence reservations, external values, and the staged chunks of large transactions |
-| In storage 127, a kind (1) and big-endian OIDs | The state of subscriptions |
-| In storage 127, `c`, the big-endian system identifier (8) and a name | A cluster setting |
-
-A row, or a patch of one, is a list of fields that needs no schema: a varint of 8 times the attribute number
-plus an encoding, then the value (`src/types/row_codec.h`).
-
-An update is stored as a patch of the changed columns, so a standby applies it without reading the row.

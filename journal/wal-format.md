@@ -33,62 +33,3 @@ together with a crash in that interval still looks like a torn write.
 **Readers share the insertion buffer.** Appends copy into immutable 256 KiB blocks, which the flusher,
 the senders, the replayer and the decoders read without another copy. After a truncation a block's space
 is not reused, because a sender may still hold the old bytes.
-
-## Details of the implementation
-
-Fixed-size integers are little-endian, and sizes in parentheses are in bytes. A varint is LEB128, and a string
-is a varint size and its bytes.
-
-`control`, `local_slots` and `wal/terms` are replaced atomically. Each holds an XXH3 checksum (8 bytes), its
-format version (4 bytes) and a payload. `vote` holds its format version, its payload and a checksum. It fits
-in one sector and is overwritten in place.
-
-| File | Payload |
-|---|---|
-| `control` | System identifier (8), node id (4), redo LSN (8), whether the level is rich (1), the cluster slots as a string |
-| `vote` | Term (8), the id voted for (4), whether the node is recovering (1), whether it is a forced primary (1) |
-| `committed` | Term (8) and LSN (8), framed like `vote` |
-| `wal/terms` | A [struct](evolving-formats.md#details-of-the-implementation) |
-
-| Part of a segment | Fields |
-|---|---|
-| Header | format version (4 bytes), first LSN (8), checksum (8) |
-| Each record | size with this header (4), checksum of the type, payload and LSN (4), type (1), payload |
-| Trailer | zero (4), the LSN up to which the log had been synced (8), checksum (8) |
-| Padding | up to 256 KiB of zeros, written ahead so that most syncs change no file metadata |
-
-Each write replaces the trailer. At startup, an invalid record after the redo LSN is corruption if the trailer
-or `wal/synced` covers it, or if a trailer follows it and each of its sectors was written. Otherwise it is a
-torn write, and is truncated.
-
-| Record type | Payload |
-|---|---|
-| `term_start` | The term. The first record of each primary; other records carry no term. |
-| `lean_transaction` | The net effect on each key: put, patch of the changed columns, or erase. While a member archives, it starts with a set bit and 23 bits of microseconds since the last `time` record. |
-| `rich_transaction` | The xid and commit time, then the changes in statement order, with table OIDs and old rows |
-| `lean_begin`, `rich_begin` | None. Its LSN identifies a large transaction. |
-| `chunk` | That LSN (8), then at most 512 whole entries, lean or rich, in statement order |
-| `commit`, `abort` | That LSN, and for a rich commit the xid and commit time. A `term_start` aborts all open transactions. |
-| `statistics` | The planner's statistics of one table, from version 2 |
-| `sequence` | A reserved range of a sequence, of xids or of OIDs |
-| `status` | 1 (on) or 0 (off) |
-| `slot` | An operation on a cluster slot, as a [struct](evolving-formats.md#details-of-the-implementation) (`src/slot/command.h`) |
-| `membership` | The members and the removed ids, as a [struct](evolving-formats.md#details-of-the-implementation) (`src/consensus/membership.h`) |
-| `time` | The primary's clock (8). From version 2: before a lean `commit`, and each second while a member archives. |
-| `cluster_version` | The [version](../docs/storage-formats.md#versions) that later records may use (4) |
-
-A transaction's changes are entries (`src/transaction/record/commit_record.h`). An entry has its type (1) and
-then those of these fields that the type uses: table OID (varint), key, value and old row (strings). DDL is an
-entry that holds the changed catalog objects as a [struct](evolving-formats.md#details-of-the-implementation)
-(`src/catalog/change.h`). From cluster version 2, a rich transaction also has its publications if they changed
-before its commit, and a [relayed](../docs/gateway.md#how-it-works) commit starts with its tag
-(`src/server/relay/commit_tag.h`).
-
-RocksDB stores its applied LSN with each batch, so replay skips the transactions that it already has.
-
-- `wal/terms`: The LSN at which each term starts, and a copy of each membership and cluster version record.
-- `wal/*.wal`: WAL segments, named after their first LSN in hexadecimal.
-- `wal/synced`: A lower bound of the synced LSN, its term, and the number of `terms` entries before it.
-- `wal/lost_records`: Empty. Marks that startup found synced WAL missing.
-
-Segment boundaries are local: a node starts a new segment after about 16 MiB, always between records.

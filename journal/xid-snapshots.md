@@ -23,7 +23,7 @@ The first three were rejected by reasoning and not built.
 
 Xids are consecutive, so one below the highest ended xid that has not appeared in the WAL is active. That needs
 every xid to appear. A transaction that has an xid and no rich commit record logs its end as a put of one system
-key, inside its lean record if it has one. Format 1 applies that put like any other, so it needs no version. A
+key, inside its lean record if it has one. Earlier releases apply that put like any other, so it needs no version. A
 term-start record ends all earlier xids.
 
 The applier stores the result under another system key with each batch in which it changed. A row snapshot
@@ -36,9 +36,19 @@ separately.
 - A statement cancelled while it waits for a new range of xids has already consumed one.
 - A full disk rejects the end record. The end is kept, and no xid is allocated until it is logged.
 - A chunked lean commit has no place for the entry, so its end follows it. No slot decodes such a commit.
-- A store written by format 1 has no state. The function fails with 55000 until the next term starts. The
-  switchover in a rolling upgrade starts one for every node but the former primary, which replays it before
+- A store written by an earlier release has no state. The function fails with 55000 until the next term starts.
+  The switchover in a rolling upgrade starts one for every node but the former primary, which replays it before
   its own upgrade.
-- A release of format 1 keeps a stored state without updating it, after a downgrade or a seed from a newer node.
-  The next upgrade then showed 32,800 ended xids as active. A store at cluster version 1 now discards the state
-  when it opens.
+- An earlier release keeps a stored state without updating it, after a downgrade or a seed from a newer node.
+  The next upgrade then showed 32,800 ended xids as active. A store below cluster version 4 now discards the
+  state when it opens.
+- A primary of an earlier release logs no ends, so an upgraded standby would show its lean and aborted
+  transactions as active. The function is refused for a snapshot below cluster version 4. A primary that raises
+  the version has logged every end of its term, because it does so at any version.
+
+## `age(xid)`
+
+As in PostgreSQL, the reference is the transaction's own xid or else the next one, fixed at the first call. The
+primary takes the next xid from its counter. A standby takes `xmax`, because the stored counter is the end of a
+reserved range, up to 49,152 ahead. The age of xid 0 is 2,147,483,647, so the constant 0 in `datfrozenxid` would
+have set off every wraparound alert. That column and a table's `relfrozenxid` now have the reference xid.

@@ -1,5 +1,6 @@
 #include "transaction/context.h"
 
+#include "transaction/apply/xid_tracker.h"
 #include "transaction/database.h"
 #include "transaction/primary_state.h"
 
@@ -68,7 +69,23 @@ Xid TransactionContext::get_xid() {
   return xid_;
 }
 
+Xid TransactionContext::get_reference_xid() {
+  if (reference_xid_ != 0) {
+    return reference_xid_;
+  }
+  if (has_xid()) {
+    reference_xid_ = xid_;
+  } else if (options_.term != 0 && find_primary_state() != nullptr) {
+    reference_xid_ =
+        get_next_xid(primary_state_->get_counters().get_position(get_xid_sequence()).value);
+  } else {
+    reference_xid_ = read_next_xid(database_.get_store());
+  }
+  return reference_xid_;
+}
+
 Lsn TransactionContext::end_xid() {
+  reference_xid_ = 0;
   return has_xid() ? primary_state_->get_counters().log_xid_end(std::exchange(xid_, 0))
                    : kInvalidLsn;
 }

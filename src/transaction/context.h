@@ -82,6 +82,10 @@ class TransactionContext {
   void reset_xid() { xid_ = 0; }
   Lsn end_xid();
 
+  // The xid from which age(xid) counts: the transaction's own at the first call, or else the next
+  // one. Assigns none, and works on a standby.
+  Xid get_reference_xid();
+
  private:
   WriteState& create_write_state();
 
@@ -89,6 +93,7 @@ class TransactionContext {
   TransactionOptions options_;
   Duration lock_timeout_{};
   Xid xid_ = 0;
+  Xid reference_xid_ = 0;
   std::shared_ptr<PrimaryState> primary_state_;
   std::unique_ptr<WriteState> write_state_;
 };

@@ -26,6 +26,12 @@ struct CounterPosition {
 // PostgreSQL reserves the lowest xids of each epoch.
 constexpr bool is_normal_xid(Xid xid) { return static_cast<uint32_t>(xid) >= 3; }
 
+constexpr Xid get_next_xid(Xid xid) {
+  while (!is_normal_xid(++xid)) {
+  }
+  return xid;
+}
+
 // Appends the entry for a transaction that has an xid and no rich commit record. It is an ordinary
 // put, which every format can apply, and must be the first of its record.
 void encode_xid_end(Xid xid, std::string& payload);

@@ -7,43 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-<<<<<<< HEAD
 from harness.system import wait_until
-||||||| f3cb858 (Restore the tree of 0.2.0)
-from harness.system import wait_until
-from tests.fault.testbed import ProcessFaults
-
-
-@pytest.fixture
-def restart_with_faults(monkeypatch, tmp_path):
-    """restart_with_faults(node) returns the ProcessFaults of the node's new process."""
-    def restart_node(node):
-        faults = ProcessFaults.create_file(tmp_path / "faults")
-        with monkeypatch.context() as patch:
-            patch.setenv("LD_PRELOAD", str(node.cluster.binary.with_name("libfault_preload.so")))
-            patch.setenv("WALSHIFT_FAULT_FILE", str(tmp_path / "faults"))
-            node.restart()
-        return faults
-
-    return restart_node
-=======
-from harness.system import wait_until
-from tests.fault.testbed import ProcessFaults
-
-
-@pytest.fixture
-def restart_with_faults(monkeypatch, tmp_path):
-    """restart_with_faults(node) returns the ProcessFaults of the node's new process."""
-    def restart_node(node):
-        faults = ProcessFaults.create_file(tmp_path / "faults")
-        with monkeypatch.context() as patch:
-            patch.setenv("LD_PRELOAD", str(node.cluster.binary.with_name("libfault_preload.so")))
-            patch.setenv("WALSHIFT_FAULT_FILE", str(tmp_path / "faults"))
-            node.restart()
-        return faults
-
-    return restart_node
->>>>>>> parent of f3cb858 (Restore the tree of 0.2.0)
 
 
 @pytest.mark.parametrize("errno_name, path_substring", [

@@ -16,11 +16,18 @@ using types::XidSnapshot;
 Value make_xid(Xid xid) { return Value::from_integer(static_cast<int64_t>(xid)); }
 
 Value read_current_snapshot(const FunctionCall& call) {
-  const transaction::SnapshotPtr snapshot =
-      call.session.get_transaction().get_visibility().prepare_read().snapshot;
+  transaction::Transaction& transaction = call.session.get_transaction();
+  const transaction::Database& database = transaction.get_database();
+  const transaction::SnapshotPtr snapshot = transaction.get_visibility().prepare_read().snapshot;
+  if (const FormatVersion version = database.get_wal().get_cluster_version_at(snapshot->lsn);
+      version < kFormatVersion4) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "pg_current_snapshot() needs cluster version {}, but the snapshot has version {}",
+                kFormatVersion4, version)
+        .with_hint("Upgrade every member of the cluster.");
+  }
   return Value::from_text(
-      transaction::read_xid_snapshot(get_session(call.session).get_node().get_store(), *snapshot)
-          .format_text());
+      transaction::read_xid_snapshot(database.get_store(), *snapshot).format_text());
 }
 
 template <Xid XidSnapshot::* kBound>

@@ -5,6 +5,7 @@
 #include "sql/functions/builtins.h"
 #include "sql/functions/object_names.h"
 #include "sql/session_context.h"
+#include "transaction/counters.h"
 #include "transaction/transaction.h"
 
 namespace walshift::sql {
@@ -70,6 +71,13 @@ Value format_type_name(const FunctionCall& call) {
                                                          : "???");
 }
 
+Value compute_xid_age(const FunctionCall& call) {
+  const auto xid = static_cast<Xid>(call[0].get_integer());
+  const Xid reference_xid = call.session.get_transaction().get_context().get_reference_xid();
+  return Value::from_integer(
+      transaction::is_normal_xid(xid) ? static_cast<int32_t>(reference_xid - xid) : INT32_MAX);
+}
+
 Value sleep_for_seconds(const FunctionCall& call) {
   // Keeps the deadline within the range of the monotonic clock.
   constexpr double kMaxSeconds = 1e9;
@@ -109,6 +117,7 @@ void add_system_functions(FunctionRegistry& registry) {
   };
   add_stable("txid_current", {}, kInt8, get_xid);
   add_stable("pg_current_xact_id", {}, kXid8, get_xid);
+  add_stable("age", {kXid}, kInt4, compute_xid_age);
   add_stable("current_setting", {kText, {kBool, "", Value::from_bool(false)}}, kText,
              [](const FunctionCall& call) { return read_setting(call, call[1].get_bool()); });
   registry.add_function({.name = "set_config",

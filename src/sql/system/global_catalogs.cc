@@ -115,7 +115,8 @@ void add_database_rows(const Catalog& catalog, RowBuilder& rows) {
   rows.add_row({{"oid", kDatabaseOid},
                 {"datname", rows.get_session().get_database_name()},
                 {"datctype", catalog.has_unicode_rules() ? "C.UTF-8" : "C"},
-                {"datacl", make_grant_list(catalog, kDatabaseOid)}});
+                {"datacl", make_grant_list(catalog, kDatabaseOid)},
+                {"datfrozenxid", rows.get_frozen_xid()}});
 }
 
 }  // namespace
@@ -166,7 +167,7 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
            "datistemplate:bool=f datallowconn:bool=t datconnlimit:int4=-1 dattablespace:oid=1663 "
            "datcollate:text=C "
            "datctype:text datlocale:text daticulocale:text daticurules:text datacl:_text "
-           "datcollversion:text datfrozenxid:xid=0 datminmxid:xid=0",
+           "datcollversion:text datfrozenxid:xid datminmxid:xid=0",
            add_database_rows},
 
           {"pg_enum", 3501, "oid:oid enumtypid:oid enumsortorder:float4 enumlabel:name",

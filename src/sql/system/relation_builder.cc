@@ -59,6 +59,10 @@ const VirtualTableRegistry::Tables& RowBuilder::get_virtual_tables() const {
   return session_.get_virtual_tables().get_tables();
 }
 
+uint32_t RowBuilder::get_frozen_xid() const {
+  return static_cast<uint32_t>(session_.get_transaction().get_context().get_reference_xid());
+}
+
 void RowBuilder::add_row(std::initializer_list<Assignment> assignments) {
   rows_.push_back(defaults_);
   update_last_row(assignments);

@@ -56,6 +56,8 @@ class RowBuilder {
 
   SessionContext& get_session() const { return session_; }
   const VirtualTableRegistry::Tables& get_virtual_tables() const;
+  // No row needs freezing, so this xid has the age 0. The age of xid 0 would raise alerts.
+  uint32_t get_frozen_xid() const;
 
   // Columns that are not assigned have their defaults.
   void add_row(std::initializer_list<Assignment> assignments);

@@ -53,7 +53,8 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
                           {"relhasindex", !indexes.empty()},
                           {"relchecks", table->checks.size()},
                           {"relhastriggers", has_triggers(*table)},
-                          {"relreplident", table->replica_identity}});
+                          {"relreplident", table->replica_identity},
+                          {"relfrozenxid", rows.get_frozen_xid()}});
     assign_size_estimates(*table, rows);
     for (const catalog::Index* index : indexes) {
       add_class(*index, table->schema_oid, 'i', list_all_columns(*index).size());

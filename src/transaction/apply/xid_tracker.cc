@@ -9,7 +9,8 @@
 namespace walshift::transaction {
 namespace {
 
-// More than a node can have sessions. Only a primary of format 1, which logs no ends, exceeds it.
+// More than a node can have sessions. Only a primary before format 4, which logs no ends, exceeds
+// it.
 constexpr size_t kMaxActiveXidCount = size_t{1} << 20;
 
 const std::string kSnapshotKey = make_system_key(SystemKey::kXidSnapshot);
@@ -32,12 +33,6 @@ std::optional<types::XidSnapshot> load_snapshot(const storage::Store& store,
   return snapshot;
 }
 
-Xid get_next_xid(Xid xid) {
-  while (!is_normal_xid(++xid)) {
-  }
-  return xid;
-}
-
 }  // namespace
 
 types::XidSnapshot read_xid_snapshot(const storage::Store& store, const Snapshot& snapshot) {
@@ -46,7 +41,13 @@ types::XidSnapshot read_xid_snapshot(const storage::Store& store, const Snapshot
   }
   throw Error(sql_state::kObjectNotInPrerequisiteState,
               "the active transaction IDs are unknown until the first election after an upgrade")
-      .with_hint("Upgrade the primary, or run a switchover.");
+      .with_hint("Use the primary, or run a switchover.");
+}
+
+Xid read_next_xid(const storage::Store& store) {
+  const std::optional<types::XidSnapshot> snapshot = load_snapshot(store, nullptr);
+  return snapshot ? snapshot->xmax
+                  : get_next_xid(read_stored_position(store, get_xid_sequence()).value);
 }
 
 void discard_xid_snapshot(storage::Store& store) {

@@ -13,8 +13,12 @@
 // appeared are therefore active, and the commit path has to register nothing.
 namespace walshift::transaction {
 
-// Throws 55000 if the node has replayed no start of a term since its upgrade from format 1.
+// Throws 55000 if the node has replayed no start of a term since its upgrade to format 4. The
+// result is valid only from that cluster version, because an older primary logs no ends.
 types::XidSnapshot read_xid_snapshot(const storage::Store& store, const Snapshot& snapshot);
+
+// Returns an xid above all that have ended in the applied WAL: the next one, if that is known.
+Xid read_next_xid(const storage::Store& store);
 
 // Makes the xid snapshot unknown until the next term. Call it before an XidTracker exists.
 void discard_xid_snapshot(storage::Store& store);
