@@ -14,6 +14,16 @@ TEST(QuorumTest, CommitQuorumIntersectsElectionQuorum) {
   EXPECT_EQ(get_commit_quorum(4), 2);
 }
 
+TEST(MessageTest, ColdCachesAreReportedFromVersion4) {
+  for (const FormatVersion version : {kFormatVersion3, kFormatVersion4}) {
+    std::string bytes;
+    encode_message(Acknowledgment{.has_full_disk = true, .has_cold_caches = true}, version, bytes);
+    const auto report = std::get<Acknowledgment>(decode_message(bytes));
+    EXPECT_TRUE(report.has_full_disk);
+    EXPECT_EQ(report.has_cold_caches, version == kFormatVersion4);
+  }
+}
+
 TEST(MessageTest, RejectsMalformedInput) {
   Heartbeat heartbeat{.term = 3, .durable_lsns = {1, 2}};
   heartbeat.history.add_term(3, 100);

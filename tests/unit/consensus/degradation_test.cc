@@ -92,6 +92,20 @@ TEST_P(DegradationTest, ColdWinnerWaitsForNeitherAHeartbeatNorTransactions) {
   EXPECT_TRUE(run_until_primary(3, 80ms));
 }
 
+TEST_P(DegradationTest, ColdWinnerPrefersNoNodeThatIsFullOrCannotReportItsCaches) {
+  cluster.get_node(2).is_cold = cluster.get_node(4).is_cold = true;
+  cluster.get_node(3).has_full_disk = GetParam() % 2 == 0;
+  cluster.run_for(200ms);
+  cluster.blocked_links = {{1, 3}, {1, 4}};
+  ASSERT_TRUE(cluster.run_until_commit(100ms));
+  cluster.crash_node(1);
+  if (!cluster.get_node(3).has_full_disk) {
+    cluster.get_node(2).consensus->set_peer_version(3, kFormatVersion3);
+  }
+  ASSERT_TRUE(run_until_primary(2, 800ms));
+  EXPECT_TRUE(keeps_primary(2, 6s));
+}
+
 TEST_P(DegradationTest, RequestedTransferToAColdNodeStands) {
   cluster.get_node(2).is_cold = true;
   cluster.run_for(200ms);

@@ -118,6 +118,23 @@ TEST(MemberFaultTest, StandbyLearnsThatCommitsNeedIt) {
   }
 }
 
+TEST(MemberFaultTest, DelayOfAPacedStreamIsNoBacklog) {
+  SimulatedCluster cluster(3, 1);
+  ASSERT_TRUE(cluster.run_until_commit(5s));
+  cluster.run_for(1s);
+  Consensus& consensus = *cluster.get_node(3).consensus;
+  const SimulatedDisk& disk = cluster.get_node(3).disk;
+  const Lsn end_lsn = disk.get_position(disk.record_terms.size()).lsn;
+  Heartbeat heartbeat{.term = consensus.get_term(), .membership = consensus.get_membership()};
+  heartbeat.history.add_term(heartbeat.term, SimulatedDisk::kFirstLsn);
+  heartbeat.durable_lsns.resize(3);
+  for (const uint64_t missing_size : {kMinBacklogSize - 1, kMinBacklogSize}) {
+    heartbeat.end_lsn = heartbeat.commit_lsn = end_lsn + missing_size;
+    consensus.handle_message(1, heartbeat, cluster.get_time());
+    EXPECT_EQ(consensus.has_backlog(), missing_size == kMinBacklogSize);
+  }
+}
+
 // As after its machine has resumed from a snapshot of its memory.
 TEST(MemberFaultTest, RunningNodeWithLessThanAPeerRemembersRecovers) {
   SimulatedCluster cluster(3, 1);

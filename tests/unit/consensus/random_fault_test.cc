@@ -14,8 +14,8 @@ struct FaultMix {
   bool degrades_primary = false;
 };
 
-// The parameter is the initial number of members.
-class RandomFaultTest : public testing::TestWithParam<NodeId> {
+// The parameters are the initial number of members and the seed.
+class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
  protected:
   static bool are_all_disks_current(SimulatedCluster& cluster) {
     for (NodeId id = 1; id <= cluster.get_node_count(); ++id) {
@@ -54,15 +54,16 @@ class RandomFaultTest : public testing::TestWithParam<NodeId> {
       const auto voter_count =
           std::ranges::count(membership.members, VotingState::kVoter, &Member::state);
       // Fewer than three voters could not recover from a lost disk.
-      if (random() % 2 == 0 && (GetParam() <= 2 || voter_count > 3)) {
+      if (random() % 2 == 0 && (get_initial_count() <= 2 || voter_count > 3)) {
         cluster.remove_member(id, pick_member(cluster, random));
-      } else if (membership.members.size() < GetParam() + 2) {
+      } else if (membership.members.size() < get_initial_count() + 2) {
         cluster.add_member(id);
       }
     }
   }
 
-  static void run_seeds(FaultMix mix);
+  static void run_faults(FaultMix mix);
+  static NodeId get_initial_count() { return std::get<0>(GetParam()); }
 
   // `copies` has an earlier state of some nodes' disks.
   static void inject_disk_fault(SimulatedCluster& cluster, std::mt19937& random,
@@ -99,7 +100,7 @@ class RandomFaultTest : public testing::TestWithParam<NodeId> {
         random() % 2 == 0 ? cluster.power_off_node(other_id) : cluster.crash_node(other_id);
       }
     }
-    if (kind >= 2 && GetParam() > 2 && are_all_disks_current(cluster)) {
+    if (kind >= 2 && get_initial_count() > 2 && are_all_disks_current(cluster)) {
       // Recovery cuts a corrupt WAL, and knows that it has.
       disk.truncate_records(random() % (disk.flushed_count + 1));
       disk.state.is_recovering = true;
@@ -162,7 +163,7 @@ class RandomFaultTest : public testing::TestWithParam<NodeId> {
         return cluster.start_node(id);
       case 2:
         // With two members, or a second lost disk, no election quorum may remain.
-        if (GetParam() > 2 && are_all_disks_current(cluster)) {
+        if (get_initial_count() > 2 && are_all_disks_current(cluster)) {
           cluster.crash_node(id);
           node.disk = {};
           cluster.start_node(id);
@@ -198,83 +199,84 @@ class RandomFaultTest : public testing::TestWithParam<NodeId> {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(MemberCounts, RandomFaultTest, testing::Range<NodeId>(1, 7));
+int get_seed_count() {
+  const char* text = std::getenv("WALSHIFT_SEED_COUNT");
+  return text != nullptr ? std::stoi(text) : 30;
+}
 
-TEST_P(RandomFaultTest, KeepsCommitsAndRecovers) { run_seeds({}); }
+INSTANTIATE_TEST_SUITE_P(MemberCountsAndSeeds, RandomFaultTest,
+                         testing::Combine(testing::Range<NodeId>(1, 7),
+                                          testing::Range(0, get_seed_count())));
+
+TEST_P(RandomFaultTest, KeepsCommitsAndRecovers) { run_faults({}); }
 
 TEST_P(RandomFaultTest, KeepsCommitsAndRecoversDuringMembershipChanges) {
-  run_seeds({.changes_membership = true});
+  run_faults({.changes_membership = true});
 }
 
 TEST_P(RandomFaultTest, KeepsCommitsAndRecoversAfterDiskFaults) {
-  run_seeds({.has_disk_faults = true});
+  run_faults({.has_disk_faults = true});
 }
 
 TEST_P(RandomFaultTest, KeepsCommitsAndRecoversAfterDiskFaultsDuringMembershipChanges) {
-  run_seeds({.changes_membership = true, .has_disk_faults = true});
+  run_faults({.changes_membership = true, .has_disk_faults = true});
 }
 
 TEST_P(RandomFaultTest, KeepsCommitsAndRecoversWhileDegradedPrimariesResign) {
-  run_seeds({.changes_membership = true, .has_disk_faults = true, .degrades_primary = true});
+  run_faults({.changes_membership = true, .has_disk_faults = true, .degrades_primary = true});
 }
 
 TEST_P(RandomFaultTest, ForcedElectionsEraseNoKnownCommit) {
-  run_seeds({.has_disk_faults = true, .forces_elections = true});
+  run_faults({.has_disk_faults = true, .forces_elections = true});
 }
 
-void RandomFaultTest::run_seeds(FaultMix mix) {
-  const char* seed_count_text = std::getenv("WALSHIFT_SEED_COUNT");
-  const int seed_count = seed_count_text ? std::stoi(seed_count_text) : 30;
-  size_t record_count = 0;
-  for (int seed = 0; seed < seed_count && !HasFailure(); ++seed) {
-    SCOPED_TRACE(testing::Message() << "seed " << seed);
-    std::mt19937 random(seed);
-    SimulatedCluster cluster(GetParam(), seed);
-    cluster.allows_history_loss = mix.forces_elections;
-    std::map<NodeId, SimulatedDisk> copies;
-    for (int fault_index = 0; fault_index < 60; ++fault_index) {
-      // Half of the intervals end at a change of primary or membership, to aim faults at them.
-      const bool stops_at_change = random() % 2 == 0;
-      if (mix.changes_membership && random() % 2 == 0) {
-        std::ignore = cluster.run_until_commit(1s);
-        change_membership(cluster, random);
-      }
-      const auto get_state = [&] {
-        return std::pair(cluster.find_primary(), cluster.get_membership_record_count());
-      };
-      const auto state = get_state();
-      std::ignore = cluster.run_until([&] { return stops_at_change && get_state() != state; },
-                                      1ms * (8 << (random() % 10)));
-      cluster.run_for(1ms * static_cast<int>(mix.changes_membership ? random() % 20 : 0));
-      if (mix.forces_elections && random() % 8 == 0) {
-        try_force_election(cluster, pick_member(cluster, random));
-      }
-      if (mix.degrades_primary && random() % 8 == 0) {
-        degrade_primary(cluster, random);
-      }
-      if (mix.has_disk_faults && random() % 3 == 0) {
-        inject_disk_fault(cluster, random, copies);
-      } else {
-        inject_fault(cluster, random);
-      }
+void RandomFaultTest::run_faults(FaultMix mix) {
+  const int seed = std::get<1>(GetParam());
+  std::mt19937 random(seed);
+  SimulatedCluster cluster(get_initial_count(), seed);
+  cluster.allows_history_loss = mix.forces_elections;
+  std::map<NodeId, SimulatedDisk> copies;
+  for (int fault_index = 0; fault_index < 60; ++fault_index) {
+    // Half of the intervals end at a change of primary or membership, to aim faults at them.
+    const bool stops_at_change = random() % 2 == 0;
+    if (mix.changes_membership && random() % 2 == 0) {
+      std::ignore = cluster.run_until_commit(1s);
+      change_membership(cluster, random);
     }
-    heal_faults(cluster);
-    if (mix.forces_elections) {
-      cluster.run_for(3s);
-      continue;  // A conflict can last until an operator resolves it.
-    }
-    EXPECT_TRUE(cluster.run_until([&] { return are_all_disks_current(cluster); }, 10s));
-    EXPECT_TRUE(cluster.run_until_commit(5s));
-    const auto are_all_voters = [&] {
-      return std::ranges::all_of(
-          cluster.get_committed_membership().members,
-          [](const Member& member) { return member.state == VotingState::kVoter; });
+    const auto get_state = [&] {
+      return std::pair(cluster.find_primary(), cluster.get_membership_record_count());
     };
-    EXPECT_TRUE(cluster.run_until(are_all_voters, 10s))
-        << format_membership(cluster.get_committed_membership());
-    record_count += cluster.get_membership_record_count();
+    const auto state = get_state();
+    std::ignore = cluster.run_until([&] { return stops_at_change && get_state() != state; },
+                                    1ms * (8 << (random() % 10)));
+    cluster.run_for(1ms * static_cast<int>(mix.changes_membership ? random() % 20 : 0));
+    if (mix.forces_elections && random() % 8 == 0) {
+      try_force_election(cluster, pick_member(cluster, random));
+    }
+    if (mix.degrades_primary && random() % 8 == 0) {
+      degrade_primary(cluster, random);
+    }
+    if (mix.has_disk_faults && random() % 3 == 0) {
+      inject_disk_fault(cluster, random, copies);
+    } else {
+      inject_fault(cluster, random);
+    }
   }
-  RecordProperty("membership_record_count", std::to_string(record_count));
+  heal_faults(cluster);
+  if (mix.forces_elections) {
+    cluster.run_for(3s);
+    return;  // A conflict can last until an operator resolves it.
+  }
+  EXPECT_TRUE(cluster.run_until([&] { return are_all_disks_current(cluster); }, 10s));
+  EXPECT_TRUE(cluster.run_until_commit(5s));
+  const auto are_all_voters = [&] {
+    return std::ranges::all_of(
+        cluster.get_committed_membership().members,
+        [](const Member& member) { return member.state == VotingState::kVoter; });
+  };
+  EXPECT_TRUE(cluster.run_until(are_all_voters, 10s))
+      << format_membership(cluster.get_committed_membership());
+  RecordProperty("membership_record_count", std::to_string(cluster.get_membership_record_count()));
 }
 
 }  // namespace
