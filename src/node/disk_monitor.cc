@@ -25,9 +25,9 @@ DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::
       store_(store),
       replayer_(replayer),
       checkpointer_(checkpointer),
+      max_peer_wal_keep_size_(options.disk.max_peer_wal_keep_size),
       soft_pause_deadline_(make_deadline(kMaxStreamPause)),
       hard_pause_deadline_(soft_pause_deadline_),
-      max_peer_wal_keep_size_(options.disk.max_peer_wal_keep_size),
       worker_("disk-monitor", [this] { run_checks(); }) {}
 
 void DiskMonitor::run_checks() {

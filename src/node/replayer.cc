@@ -142,11 +142,11 @@ void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
       database_.apply_record(record);
       return slot_service_.apply_record(record);
     case kStatus:
+      lock_slot_state(record);
       if (wal::decode_status(record.payload) == is_rich_) {
         throw Error(sql_state::kDataCorrupted, "the status record at {} repeats the mode {}",
                     format_lsn(record.start_lsn), is_rich_ ? "rich" : "lean");
       }
-      lock_slot_state(record);
       slot_service_.apply_record(record);
       is_rich_ = wal::decode_status(record.payload);
       return;
