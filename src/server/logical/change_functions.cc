@@ -15,9 +15,7 @@ namespace {
 
 using types::Value;
 
-// A result up to this size is decoded before its first row is returned, and so is consumed whole
-// even under LIMIT, as in PostgreSQL. A larger one is decoded in batches of this size and consumed
-// with the last.
+// A larger result is decoded in batches of this size.
 constexpr size_t kMaxBufferedSize = size_t{16} << 20;
 
 // A large row exists as queued bytes, as a value, and in the connection's buffer, for bytea in hex.
@@ -94,6 +92,7 @@ class ChangeGenerator final : private decoding::MessageSink {
         end_block();
       }
       if (batch_.is_empty()) {
+        *is_at_end_ = true;
         return false;
       }
       read_block_.clear();
@@ -110,6 +109,8 @@ class ChangeGenerator final : private decoding::MessageSink {
     if (!escape_prefix_.empty()) {
       row[2] = types::escape_invalid_text(std::move(row[2]), escape_prefix_);
     }
+    // A LIMIT that equals the row count does not ask for another row.
+    *is_at_end_ = !reader_ && batch_.is_empty() && unread_rows_.is_at_end();
     return true;
   }
 
@@ -136,7 +137,8 @@ class ChangeGenerator final : private decoding::MessageSink {
           runtime::check_interrupts();
           session_.get_deferred_advances().advance_slot(
               acquisition_, reader_->get_position(),
-              /*is_caught_up=*/reader_->get_lsn() >= limit_lsn_, /*has_rows=*/row_count_ != 0);
+              /*is_caught_up=*/reader_->get_lsn() >= limit_lsn_, /*has_rows=*/row_count_ != 0,
+              DeferredAdvances::Receiver{lifetime_, is_at_end_});
         }
         reader_.reset();
         acquisition_.reset();
@@ -206,6 +208,9 @@ class ChangeGenerator final : private decoding::MessageSink {
   std::string read_block_;
   ByteReader unread_rows_{read_block_};
   std::weak_ptr<void> row_memory_;
+  // See DeferredAdvances::Receiver.
+  const std::shared_ptr<const void> lifetime_ = std::make_shared<bool>();
+  const std::shared_ptr<bool> is_at_end_ = std::make_shared<bool>(false);
   DeferredAdvances::AcquisitionPtr acquisition_;
   std::optional<SlotReader> reader_;  // Empty after the last batch.
 };
@@ -226,6 +231,7 @@ void register_change_functions(sql::FunctionRegistry& registry) {
                            {"xid", types::kXid},
                            {"data", variant.is_binary ? types::kBytea : types::kText}},
         .volatility = sql::Volatility::kVolatile,
+        .effect = variant.is_consuming ? sql::Effect::kConsumesChanges : sql::Effect::kUnspecified,
         .is_strict = false,
         .is_variadic = true,
         .generate = [variant](const sql::FunctionCall& call) -> sql::RowGenerator {

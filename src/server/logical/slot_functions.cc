@@ -91,13 +91,14 @@ Value emit_message(const FunctionCall& call) {
 // Adds a function that returns one row: a slot name and an LSN.
 void add_position_function(sql::FunctionRegistry& registry, std::string name,
                            std::vector<sql::FunctionParameter> parameters,
-                           Row (*compute_row)(const FunctionCall&),
-                           std::string lsn_column = "lsn") {
+                           Row (*compute_row)(const FunctionCall&), std::string lsn_column = "lsn",
+                           sql::Effect effect = sql::Effect::kUnspecified) {
   registry.add_function(
       {.name = std::move(name),
        .parameters = std::move(parameters),
        .output_columns = {{"slot_name", types::kName}, {std::move(lsn_column), types::kPgLsn}},
        .volatility = kVolatile,
+       .effect = effect,
        .generate = [compute_row](const FunctionCall& call) {
          return sql::make_row_generator({compute_row(call)});
        }});
@@ -120,7 +121,8 @@ void register_slot_functions(sql::FunctionRegistry& registry) {
                         {slot_name, make_flag("immediately_reserve"), make_flag("temporary")},
                         reject_physical_slot);
   add_position_function(registry, "pg_replication_slot_advance",
-                        {slot_name, {types::kPgLsn, "upto_lsn"}}, advance_logical_slot, "end_lsn");
+                        {slot_name, {types::kPgLsn, "upto_lsn"}}, advance_logical_slot, "end_lsn",
+                        sql::Effect::kDestructive);
 
   std::vector<sql::FunctionParameter> copy_parameters = {{types::kName, "src_slot_name"},
                                                          {types::kName, "dst_slot_name"},
@@ -133,7 +135,8 @@ void register_slot_functions(sql::FunctionRegistry& registry) {
                           reject_physical_slot);
   }
 
-  registry.add_scalar("pg_drop_replication_slot", {slot_name}, types::kVoid, drop_slot, kVolatile);
+  registry.add_scalar("pg_drop_replication_slot", {slot_name}, types::kVoid, drop_slot, kVolatile,
+                      sql::Effect::kDestructive);
   registry.add_scalar("pg_sync_replication_slots", {}, types::kVoid, synchronize_slots, kVolatile);
   for (const Oid message_type : {types::kText, types::kBytea}) {
     registry.add_scalar("pg_logical_emit_message",

@@ -15,7 +15,7 @@ DeferredAdvances::~DeferredAdvances() {
 }
 
 DeferredAdvances::AcquisitionPtr DeferredAdvances::acquire_slot(const std::string& name) {
-  undo_calls_of_closed_portals();
+  undo_abandoned_calls();
   node::SlotService& service = session_.get_node().get_slot_service();
   if (const auto entry = acquisitions_.find(name); entry != acquisitions_.end()) {
     if (entry->second->get_slot().scope != service.resolve_scope(session_.get_slot_user(), name)) {
@@ -33,12 +33,16 @@ DeferredAdvances::AcquisitionPtr DeferredAdvances::acquire_slot(const std::strin
 }
 
 void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, slot::SlotPosition position,
-                                    bool is_caught_up, bool has_rows) {
+                                    bool is_caught_up, bool has_rows,
+                                    std::optional<Receiver> scan) {
   const std::string& name = acquisition->get_slot().name;
   Call call{.previous_slot = acquisition->get_slot()};
   acquisition->set_position(position.restart_lsn, position.lsn, is_caught_up);
   if (has_rows) {
     acquisitions_[name] = acquisition;
+    if (scan) {
+      call.receivers.push_back(*std::move(scan));
+    }
     for (const PortalPtr& portal : session_.get_statements().list_running_portals()) {
       // A statement with RETURNING stores all rows, however many its client fetches.
       if (portal->get_statement().is_select() || portal->get_statement().get_plan() == nullptr) {
@@ -63,7 +67,7 @@ std::vector<DeferredAdvances::Call> DeferredAdvances::list_calls(const std::stri
 }
 
 Lsn DeferredAdvances::copy_advances(const std::string& source_name, const slot::Slot& copy) {
-  undo_calls_of_closed_portals();
+  undo_abandoned_calls();
   std::vector<Call> calls = list_calls(source_name);
   if (calls.empty() || calls.front().previous_slot.scope != copy.scope) {
     return copy.confirmed_lsn;
@@ -87,7 +91,7 @@ void DeferredAdvances::discard_advance(const std::string& name) {
 }
 
 slot::Slot DeferredAdvances::preview_slot(slot::Slot slot) {
-  undo_calls_of_closed_portals();
+  undo_abandoned_calls();
   const auto entry = acquisitions_.find(slot.name);
   if (entry != acquisitions_.end() && slot.holder == entry->second->get_slot().holder) {
     slot.holder = {};
@@ -126,10 +130,10 @@ void DeferredAdvances::undo_calls(const auto& is_lost) {
   }
 }
 
-void DeferredAdvances::undo_calls_of_closed_portals() {
+void DeferredAdvances::undo_abandoned_calls() {
   undo_calls([](const Call& call) {
     return std::ranges::any_of(call.receivers, [](const Receiver& receiver) {
-      return receiver.portal.expired() && !*receiver.is_at_end;
+      return receiver.owner.expired() && !*receiver.is_at_end;
     });
   });
 }
@@ -164,7 +168,7 @@ bool DeferredAdvances::has_undelivered_rows() const {
 }
 
 bool DeferredAdvances::prepare_advances() {
-  undo_calls_of_closed_portals();
+  undo_abandoned_calls();
   update_write_counts();
   std::set<std::string_view> consumed_names;
   for (Call& call : calls_) {

@@ -10,7 +10,6 @@
 
 namespace walshift::server {
 
-class Portal;
 class Session;
 
 // The slots that a session has consumed with SQL functions and whose rows its client may not have
@@ -20,6 +19,13 @@ class Session;
 class DeferredAdvances {
  public:
   using AcquisitionPtr = std::shared_ptr<node::SlotService::Acquisition>;
+
+  // A portal or a function scan that returns the rows of a call. If `owner` expires before
+  // `is_at_end` is set, the call is undone.
+  struct Receiver {
+    std::weak_ptr<const void> owner;
+    std::shared_ptr<const bool> is_at_end;
+  };
 
   explicit DeferredAdvances(Session& session) : session_(session) {}
   DeferredAdvances(const DeferredAdvances&) = delete;
@@ -32,7 +38,7 @@ class DeferredAdvances {
   // Advances the slot to `position`: at once, unless `has_rows` or the slot has a deferred advance.
   // For `is_caught_up`, see slot::Command.
   void advance_slot(const AcquisitionPtr& acquisition, slot::SlotPosition position,
-                    bool is_caught_up, bool has_rows);
+                    bool is_caught_up, bool has_rows, std::optional<Receiver> scan = std::nullopt);
 
   // Gives the new slot `copy` the deferred advances of its source, which are then committed or
   // undone for both. Returns its deferred confirmed_lsn.
@@ -59,12 +65,6 @@ class DeferredAdvances {
   void commit_advances();
 
  private:
-  // A portal that has received the rows of a call.
-  struct Receiver {
-    std::weak_ptr<Portal> portal;
-    std::shared_ptr<const bool> is_at_end;
-  };
-
   // A function call that has returned rows.
   struct Call {
     slot::Slot previous_slot;
@@ -82,7 +82,7 @@ class DeferredAdvances {
   std::vector<Call> list_calls(const std::string& name) const;
   void update_write_counts();
   void undo_calls(const auto& is_lost);
-  void undo_calls_of_closed_portals();
+  void undo_abandoned_calls();
   bool has_undelivered_rows() const;
 
   Session& session_;

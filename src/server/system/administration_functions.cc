@@ -231,9 +231,11 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
       },
       sql::Volatility::kStable);
   functions.add_scalar("pg_cancel_backend", {{types::kInt4, "pid"}}, types::kBool,
-                       signal_session<cancel_statement, slot::Operation::kCancel>, kVolatile);
+                       signal_session<cancel_statement, slot::Operation::kCancel>, kVolatile,
+                       sql::Effect::kDestructive);
   functions.add_scalar("pg_terminate_backend", {{types::kInt4, "pid"}}, types::kBool,
-                       signal_session<terminate_session, slot::Operation::kTerminate>, kVolatile);
+                       signal_session<terminate_session, slot::Operation::kTerminate>, kVolatile,
+                       sql::Effect::kDestructive);
   functions.add_scalar(
       "session_user", {}, types::kName,
       [](const FunctionCall& call) {

@@ -57,6 +57,10 @@ void visit_query_expressions(Query& query, const ExpressionVisitor& visit) {
   if (query.from) {
     visit_from_item(*query.from, visit);
   }
+  visit_own_expressions(query, visit);
+}
+
+void visit_own_expressions(Query& query, const ExpressionVisitor& visit) {
   visit_optional(query.where, visit);
   visit_optional(query.late_filter, visit);
   std::ranges::for_each(query.group_keys, visit, &GroupKey::expression);

@@ -15,6 +15,9 @@ void visit_projected_expressions(Query& query, const ExpressionVisitor& visit);
 // Visits all expressions, including those of the queries in FROM and WITH.
 void visit_query_expressions(Query& query, const ExpressionVisitor& visit);
 
+// Likewise, but omits the WITH and FROM clauses.
+void visit_own_expressions(Query& query, const ExpressionVisitor& visit);
+
 void visit_from_item(FromItem& item, const ExpressionVisitor& visit);
 
 // Subqueries are const for the binder's users; the binder creates them mutable.

@@ -12,6 +12,7 @@
 #include "sql/parser/options.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/statement_name.h"
+#include "sql/planner/effect_check.h"
 #include "sql/planner/usage.h"
 
 namespace walshift::sql::ddl {
@@ -94,6 +95,7 @@ void define_view(Table& view, const Node& statement, Context& context) {
   if (!Usage(*bound.query).row_locked_tables.empty()) {
     throw_unsupported("FOR UPDATE in a view");
   }
+  check_view_effects(*bound.query);
   view.columns = define_columns(*bound.query, statement["aliases"]);
   Expression literals;
   collect_literals(*bound.query, literals);

@@ -9,6 +9,7 @@
 #include "sql/binder/statement_body.h"
 #include "sql/executor/modify.h"
 #include "sql/executor/stored_cursor.h"
+#include "sql/planner/effect_check.h"
 #include "sql/planner/reservation_planner.h"
 #include "sql/planner/rewriter.h"
 #include "sql/planner/usage.h"
@@ -146,6 +147,15 @@ void complete_locking_queries(const BoundStatement& statement, const CommonTable
   }
 }
 
+BoundStatement bind_and_rewrite(const Node& root, const std::optional<ExplainOptions>& explain,
+                                const BindEnvironment& environment,
+                                std::span<const Oid> parameter_oids) {
+  BoundStatement bound =
+      bind_statement(explain ? root["query"] : root, environment, parameter_oids);
+  check_statement_effects(bound, /*discards_rows=*/explain && explain->analyzes);
+  return rewrite_statement(std::move(bound));
+}
+
 std::vector<ResultColumn> list_result_columns(std::span<const OutputColumn> outputs) {
   std::vector<ResultColumn> columns;
   for (const OutputColumn& output : outputs) {
@@ -163,9 +173,7 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
       search_path_(environment.search_path.begin(), environment.search_path.end()),
       catalog_instance_id_(environment.catalog.get_instance_id()),
       explain_(parse_explain_options(*statement_.root)),
-      bound_(rewrite_statement(
-          bind_statement(explain_ ? (*statement_.root)["query"] : *statement_.root, environment,
-                         parameter_oids))) {
+      bound_(bind_and_rewrite(*statement_.root, explain_, environment, parameter_oids)) {
   target_ = find_target(bound_.body);
   target_item_ = make_target_item(bound_.body);
   const auto* query = std::get_if<Query>(&bound_.body);

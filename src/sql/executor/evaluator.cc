@@ -61,9 +61,9 @@ template <typename Compute>
   const CallArguments arguments(expression, execution);
   // Other sessions can see whether it was called. Unlike other functions with side effects, it
   // does not wait by itself, which would delay every INSERT after an update of a contended row.
-  if (expression.function->volatility == Volatility::kVolatile &&
-      execution.get_subplans().locks_rows && expression.function->name == "nextval") {
-    execution.get_transaction().wait_for_dependencies();
+  if (expression.function->effect == Effect::kAdvancesSequence &&
+      execution.get_subplans().locks_rows) {
+    execution.get_transaction().get_visibility().wait_for_dependencies();
   }
   return arguments.skips_call() ? Value()
                                 : call_function(*expression.function, arguments.get_call());

@@ -11,14 +11,16 @@ SpilledMap::SpilledMap(transaction::SpillDirectory& directory)
       prefix_(transaction::allocate_index_prefix(directory)),
       store_(directory.acquire_index()) {}
 
-SpilledMap::~SpilledMap() { directory_.release_index(storage::make_prefix_range(prefix_)); }
+SpilledMap::~SpilledMap() {
+  directory_.release_index(std::move(store_), storage::make_prefix_range(prefix_));
+}
 
 bool SpilledMap::read_value(std::string_view key, std::string& value) const {
   if (const auto entry = batch_.find(key); entry != batch_.end()) {
     value = entry->second;
     return true;
   }
-  return key <= max_stored_key_ && store_.read_value(std::string(prefix_).append(key), value);
+  return key <= max_stored_key_ && store_->read_value(std::string(prefix_).append(key), value);
 }
 
 void SpilledMap::put_value(std::string_view key, std::string_view value) {
@@ -36,7 +38,7 @@ void SpilledMap::write_batch() {
   for (const auto& [key, value] : batch_) {
     items.emplace_back(prefix_ + key, value);
   }
-  store_.put_items(items);
+  store_->put_items(items);
   max_stored_key_ = std::max(max_stored_key_, batch_.rbegin()->first);
   batch_.clear();
   batch_size_ = 0;

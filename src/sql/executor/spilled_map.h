@@ -25,7 +25,7 @@ class SpilledMap {
 
   transaction::SpillDirectory& directory_;
   const std::string prefix_;
-  storage::TemporaryStore& store_;
+  std::shared_ptr<storage::TemporaryStore> store_;
   std::string max_stored_key_;
   absl::btree_map<std::string, std::string, std::less<>> batch_;  // Not in store_ yet.
   size_t batch_size_ = 0;

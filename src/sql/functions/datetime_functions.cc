@@ -347,7 +347,8 @@ void add_datetime_functions(FunctionRegistry& registry) {
   }
   registry.add_scalar("statement_timestamp", {}, kTimestamptz, get_statement_time,
                       Volatility::kStable);
-  registry.add_scalar("clock_timestamp", {}, kTimestamptz, get_clock_time, Volatility::kVolatile);
+  registry.add_scalar("clock_timestamp", {}, kTimestamptz, get_clock_time, Volatility::kVolatile,
+                      Effect::kNone);
   for (const Oid type : {kTimestamp, kTimestamptz}) {
     registry.add_scalar("age", {type, type}, kInterval, compute_age, get_volatility(type));
     registry.add_scalar("age", {type}, kInterval, compute_age, Volatility::kStable);

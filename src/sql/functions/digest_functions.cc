@@ -115,7 +115,8 @@ Value generate_time_uuid(const FunctionCall&) {
 
 void add_uuid_functions(FunctionRegistry& registry) {
   for (const char* name : {"gen_random_uuid", "uuid_generate_v4"}) {
-    registry.add_scalar(name, {}, kUuid, generate_random_uuid, Volatility::kVolatile);
+    registry.add_scalar(name, {}, kUuid, generate_random_uuid, Volatility::kVolatile,
+                        Effect::kNone);
   }
   for (const char* name : {"uuid_generate_v1", "uuid_generate_v1mc"}) {
     registry.add_scalar(name, {}, kUuid, generate_time_uuid, Volatility::kVolatile);

@@ -69,6 +69,16 @@ class MergeableAccumulator : public Accumulator {
 
 enum class Volatility { kImmutable, kStable, kVolatile };
 
+// What a call of a volatile function does besides returning a result.
+enum class Effect {
+  kUnspecified,  // Anything, also beyond the end of its transaction.
+  kNone,         // It only reads a clock, a random number or the state of its session.
+  kAdvancesSequence,
+  // For these two, the first argument names the slot or session. See planner/effect_check.h.
+  kConsumesChanges,
+  kDestructive,  // It drops or advances a slot, or interrupts a session.
+};
+
 struct FunctionParameter {
   FunctionParameter(Oid type, std::string name = {},
                     std::optional<types::Value> default_value = std::nullopt)
@@ -92,6 +102,7 @@ struct Function {
   // OUT parameters. A function that has them implements `generate`, even for a single row.
   std::vector<FunctionColumn> output_columns;
   Volatility volatility = Volatility::kImmutable;
+  Effect effect = Effect::kUnspecified;
   // The caller skips a call with a NULL argument: the result is NULL or an empty set, and an
   // aggregate ignores the row.
   bool is_strict = true;

@@ -190,7 +190,8 @@ void add_float_functions(FunctionRegistry& registry) {
   });
   registry.add_scalar("pi", {}, kFloat8,
                       [](const FunctionCall&) { return Value::from_float(std::numbers::pi); });
-  registry.add_scalar("random", {}, kFloat8, generate_random_float, Volatility::kVolatile);
+  registry.add_scalar("random", {}, kFloat8, generate_random_float, Volatility::kVolatile,
+                      Effect::kNone);
 }
 
 void add_trigonometric_functions(FunctionRegistry& registry) {

@@ -80,12 +80,11 @@ void prepend_step(Function& function, const std::function<void(const FunctionCal
   wrap_implementation(function.generate);
 }
 
-// The exceptions only generate a value, and are common in updates of contended rows.
+// Sequences are common in updates of contended rows, so the evaluator waits for them only if
+// needed.
 bool may_have_side_effects(const Function& function) {
-  constexpr std::string_view kGenerators[] = {"clock_timestamp", "currval", "gen_random_uuid",
-                                              "lastval",         "nextval", "random"};
-  return function.volatility == Volatility::kVolatile &&
-         std::ranges::count(kGenerators, function.name) == 0;
+  return function.volatility == Volatility::kVolatile && function.effect != Effect::kNone &&
+         function.effect != Effect::kAdvancesSequence;
 }
 
 }  // namespace
@@ -176,11 +175,12 @@ void FunctionRegistry::add_precondition(std::string_view name,
 void FunctionRegistry::add_scalar(std::string name, std::vector<FunctionParameter> parameters,
                                   Oid result_type,
                                   std::function<Value(const FunctionCall&)> evaluate,
-                                  Volatility volatility) {
+                                  Volatility volatility, Effect effect) {
   add_function({.name = std::move(name),
                 .parameters = std::move(parameters),
                 .result_type = result_type,
                 .volatility = volatility,
+                .effect = effect,
                 .evaluate = std::move(evaluate)});
 }
 

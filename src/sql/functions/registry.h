@@ -42,7 +42,8 @@ class FunctionRegistry {
   // Adds a strict scalar function or operator.
   void add_scalar(std::string name, std::vector<FunctionParameter> parameters, Oid result_type,
                   std::function<types::Value(const FunctionCall&)> evaluate,
-                  Volatility volatility = Volatility::kImmutable);
+                  Volatility volatility = Volatility::kImmutable,
+                  Effect effect = Effect::kUnspecified);
 
   // Adds functions that depend on the collation. `add_variant` adds them for one set of rules.
   void add_collated_functions(void (*add_variant)(FunctionRegistry&, CharacterRules));

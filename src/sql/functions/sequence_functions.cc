@@ -89,6 +89,7 @@ const Function& get_identity_function() {
                                  .parameters = {kRegclass},
                                  .result_type = kInt8,
                                  .volatility = Volatility::kVolatile,
+                                 .effect = Effect::kAdvancesSequence,
                                  .evaluate = advance_sequence};
   return function;
 }
@@ -122,11 +123,13 @@ SequenceState read_sequence_state(SessionContext& session, Oid sequence_oid) {
 }
 
 void add_sequence_functions(FunctionRegistry& registry) {
-  registry.add_scalar("nextval", {kRegclass}, kInt8, advance_sequence, Volatility::kVolatile);
+  registry.add_scalar("nextval", {kRegclass}, kInt8, advance_sequence, Volatility::kVolatile,
+                      Effect::kAdvancesSequence);
   registry.add_scalar("setval", {kRegclass, kInt8, {kBool, "", Value::from_bool(true)}}, kInt8,
                       set_sequence, Volatility::kVolatile);
-  registry.add_scalar("currval", {kRegclass}, kInt8, get_current_value, Volatility::kVolatile);
-  registry.add_scalar("lastval", {}, kInt8, get_last_value, Volatility::kVolatile);
+  registry.add_scalar("currval", {kRegclass}, kInt8, get_current_value, Volatility::kVolatile,
+                      Effect::kNone);
+  registry.add_scalar("lastval", {}, kInt8, get_last_value, Volatility::kVolatile, Effect::kNone);
 }
 
 }  // namespace walshift::sql

@@ -8,7 +8,7 @@
 namespace walshift::sql {
 namespace {
 
-// Visits the expressions of a statement that writes, without those of its queries and FROM clause.
+// See visit_write_expressions.
 template <typename Body>
 void visit_own_roots(Body& body, const ExpressionVisitor& visit) {
   const auto visit_clauses = [&](auto& owner) {
@@ -113,6 +113,15 @@ void visit_levels(BoundStatement& statement, LevelOrder order,
   for (const CommonTable* table : statement.writing_tables) {
     std::visit(walk_body, const_cast<StatementBody&>(table->modification->body));
   }
+}
+
+void visit_write_expressions(StatementBody& body, const ExpressionVisitor& visit) {
+  const auto visit_body = [&](auto& write) {
+    if constexpr (requires { write.target; }) {
+      visit_own_roots(write, visit);
+    }
+  };
+  std::visit(visit_body, body);
 }
 
 void visit_all_nodes(Expression& expression, const ExpressionVisitor& visit) {

@@ -20,6 +20,9 @@ enum class LevelOrder { kOuterFirst, kInnerFirst };
 void visit_levels(BoundStatement& statement, LevelOrder order,
                   const std::function<void(const QueryLevel&)>& visit);
 
+// Visits the expressions of a `body` that writes, without those of its queries and FROM clause.
+void visit_write_expressions(StatementBody& body, const ExpressionVisitor& visit);
+
 // Calls `visit` with each node of `expression` and of its subqueries, after the node's operands.
 void visit_all_nodes(Expression& expression, const ExpressionVisitor& visit);
 

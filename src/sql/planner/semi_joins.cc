@@ -214,7 +214,7 @@ bool is_rescanned_item(const FromItem& item) {
   }
   // A second scan would discard the rows of a correlated WITH query while the first reads them.
   return Usage(*operation).side_effect_paths.empty() && usage.row_locked_tables.empty() &&
-         !usage.reads_correlated_table();
+         usage.consuming_function == nullptr && !usage.reads_correlated_table();
 }
 
 }  // namespace walshift::sql

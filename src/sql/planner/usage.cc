@@ -55,6 +55,11 @@ void Usage::add_part(const Expression& expression) {
           expression.function->volatility == Volatility::kVolatile) {
         is_volatile = true;
         ++side_effect_count_;
+        if (expression.function->effect == Effect::kConsumesChanges) {
+          consuming_function = expression.function;
+        } else if (expression.function->effect == Effect::kDestructive) {
+          destructive_function = expression.function;
+        }
       }
       break;
     case ExpressionKind::kLet:

@@ -53,6 +53,9 @@ class Usage {
   absl::flat_hash_set<Oid> row_locked_tables;
   // Each ends with a function or subquery in FROM that is volatile or locks rows.
   std::vector<Path> side_effect_paths;
+  // One of the called functions with Effect::kConsumesChanges, and with Effect::kDestructive.
+  const Function* consuming_function = nullptr;
+  const Function* destructive_function = nullptr;
   bool is_volatile = false;
   bool reads_virtual_table = false;
   size_t expression_size = 0;  // The memory of the expressions and their constants.

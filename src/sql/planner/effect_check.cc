@@ -1,0 +1,401 @@
+#include "sql/planner/effect_check.h"
+
+#include <absl/algorithm/container.h>
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "runtime/task.h"
+#include "sql/binder/statement_body.h"
+#include "sql/functions/function.h"
+#include "sql/planner/conditions.h"
+#include "sql/planner/query_level.h"
+
+namespace walshift::sql {
+namespace {
+
+const Function* find_checked_function(const Usage& usage) {
+  return usage.consuming_function != nullptr ? usage.consuming_function
+                                             : usage.destructive_function;
+}
+
+bool is_consuming_call(const Expression& node) {
+  return node.function != nullptr && node.function->effect == Effect::kConsumesChanges;
+}
+
+// True if `call` itself acts on a slot or session, and its first argument is the same for all rows.
+bool has_constant_target(const Expression& call) {
+  return call.function != nullptr && call.function == find_checked_function(Usage(call)) &&
+         is_foldable(call.arguments[0]);
+}
+
+[[noreturn]] void refuse_call(const Function& function, std::string_view position) {
+  throw Error(sql_state::kFeatureNotSupported, "{} {} is not supported", function.name, position)
+      .with_hint(function.effect == Effect::kConsumesChanges
+                     ? "Call it in FROM with a constant or a parameter as slot_name, and limit its "
+                       "rows with upto_nchanges. Alternatively, peek and then advance the slot."
+                     : "Call it in the select list of a query that selects its arguments.");
+}
+
+// The items that one FROM clause joins with inner and left joins, in written order.
+class JoinList {
+ public:
+  JoinList(const FromItem& from, const std::optional<Expression>& where) {
+    add_item(from);
+    add_condition(where);
+    for (size_t index = 0; index < items_.size(); ++index) {
+      links_.push_back({find_indexes(Usage(*items_[index])), /*is_volatile=*/false});
+      links_.back().indexes.insert(index);
+    }
+    for (const Expression* conjunct : conjuncts_) {
+      const Usage usage(*conjunct);
+      links_.push_back({find_indexes(usage), usage.is_volatile});
+    }
+  }
+
+  const std::vector<const FromItem*>& get_items() const { return items_; }
+  const Expressions& get_conjuncts() const { return conjuncts_; }
+  bool is_lateral(size_t index) const { return links_[index].indexes.size() > 1; }
+
+  // True if the planner applies everything that selects the arguments of the lateral item `index`
+  // before it runs that item. See GraphBuilder::order_side_effects.
+  bool selects_arguments_first(size_t index) const {
+    std::vector<const Link*> earlier_links;
+    for (const Link& link : links_) {
+      if (link.indexes.empty() || *link.indexes.begin() >= index || &link == &links_[index]) {
+        continue;
+      }
+      if (*link.indexes.rbegin() >= index) {
+        return false;
+      }
+      if (!link.is_volatile) {
+        earlier_links.push_back(&link);
+      }
+    }
+    std::set<size_t> connected = links_[index].indexes;
+    const auto add_link = [&](const Link* link) {
+      const bool is_connected =
+          absl::c_any_of(link->indexes, [&](size_t other) { return connected.contains(other); });
+      if (is_connected) {
+        connected.insert(link->indexes.begin(), link->indexes.end());
+      }
+      return is_connected;
+    };
+    while (std::erase_if(earlier_links, add_link) > 0) {
+      runtime::yield_if_due();
+    }
+    return connected.size() == index + 1 && !has_volatile_join_;
+  }
+
+ private:
+  // The items that a conjunct reads, or an item with those that it reads.
+  struct Link {
+    std::set<size_t> indexes;
+    bool is_volatile;
+  };
+
+  void add_item(const FromItem& item) {
+    if (item.kind != FromKind::kJoin || item.is_nullable_child(0)) {
+      add_whole_item(item);
+      return;
+    }
+    add_item(item.children[0]);
+    item.is_nullable_child(1) ? add_whole_item(item.children[1]) : add_item(item.children[1]);
+    add_condition(item.condition);
+    has_volatile_join_ |= Usage(item.condition).is_volatile;
+  }
+
+  void add_whole_item(const FromItem& item) {
+    visit_leaf_items(const_cast<FromItem*>(&item), [&](const FromItem& leaf, bool) {
+      for (const VariableIndex variable : make_variable_set(leaf.variables)) {
+        item_indexes_[variable] = items_.size();
+      }
+    });
+    items_.push_back(&item);
+  }
+
+  void add_condition(const std::optional<Expression>& condition) {
+    if (condition) {
+      std::ranges::copy(split_conjunction(*condition), std::back_inserter(conjuncts_));
+    }
+  }
+
+  std::set<size_t> find_indexes(const Usage& usage) const {
+    runtime::yield_if_due();
+    std::set<size_t> indexes;
+    for (const VariableIndex variable : usage.read_variables) {
+      if (const auto entry = item_indexes_.find(variable); entry != item_indexes_.end()) {
+        indexes.insert(entry->second);
+      }
+    }
+    return indexes;
+  }
+
+  std::vector<const FromItem*> items_;
+  absl::flat_hash_map<VariableIndex, size_t> item_indexes_;
+  Expressions conjuncts_;
+  std::vector<Link> links_;  // One for each item, then one for each conjunct.
+  bool has_volatile_join_ = false;
+};
+
+// What encloses a call.
+struct Position {
+  bool is_top_level = false;  // Only the query of the call selects its rows.
+  bool is_in_view = false;
+  bool is_recursive = false;
+  bool is_correlated = false;
+  bool is_limited = false;  // LIMIT, OFFSET or EXISTS can discard rows that the plan has read.
+
+  Position enter_subquery() const {
+    Position inner = *this;
+    inner.is_top_level = false;
+    return inner;
+  }
+};
+
+class EffectChecker {
+ public:
+  void check_query(const Query& query, Position position) {
+    stack_guard_.check_depth();
+    const auto [has_effect, is_correlated] = analyze_part(query);
+    if (!has_effect) {
+      return;
+    }
+    position.is_correlated |= is_correlated;
+    position.is_limited |= query.offset || (query.limit && !streams_one_call(query));
+    for (const RowFunction& function : query.row_functions) {
+      check_row_function(function.call, position);
+      if (is_consuming_call(function.call) && !position.is_top_level &&
+          (query.from || !has_constant_target(function.call))) {
+        refuse_call(*function.call.function, "for the rows of a subquery");
+      }
+    }
+    // The only result row of such a query has evaluated all of its input.
+    position.is_limited &= !query.is_grouped || !query.group_keys.empty();
+    visit_own_expressions(const_cast<Query&>(query), [&](const Expression& root) {
+      const auto is_root = [&](const RowFunction& function) { return &function.call == &root; };
+      if (std::ranges::none_of(query.row_functions, is_root)) {
+        check_expression(root, position);
+      }
+    });
+    if (query.from) {
+      position.is_top_level &= !query.having;
+      check_from(*query.from, query.where, position);
+    }
+  }
+
+  void check_body(const StatementBody& body) {
+    if (const auto* query = std::get_if<Query>(&body)) {
+      check_query(*query, {.is_top_level = true});
+      return;
+    }
+    visit_write_expressions(const_cast<StatementBody&>(body),
+                            [&](const Expression& root) { check_expression(root, {}); });
+    const auto check_input = [&](const auto& write) {
+      if constexpr (requires { write.source; }) {
+        if (write.source) {
+          check_query(*write.source, {.is_top_level = true});
+        }
+      } else if (write.from) {
+        check_from(*write.from, write.where, {});
+      }
+    };
+    std::visit(check_input, body);
+  }
+
+  // A WITH query may be read under a limit if another reference evaluates all of its rows.
+  void check_limited_tables() {
+    while (!limited_tables_.empty()) {
+      const auto [table, position] = limited_tables_.back();
+      limited_tables_.pop_back();
+      check_common_table(*table, position);
+    }
+  }
+
+ private:
+  // Not inlined, so that the recursion has no Usage on its stack.
+  [[gnu::noinline]] static std::pair<bool, bool> analyze_part(const auto& part) {
+    runtime::yield_if_due();
+    const Usage usage(part);
+    return {find_checked_function(usage) != nullptr, usage.is_correlated()};
+  }
+
+  // True if the LIMIT of `query` stops its only function, which then consumes nothing.
+  static bool streams_one_call(const Query& query) {
+    const bool has_one_call = query.from
+                                  ? query.from->functions.size() == 1 && query.row_functions.empty()
+                                  : query.row_functions.size() == 1;
+    return has_one_call && !query.is_grouped && query.windows.empty() && query.order_by.empty() &&
+           query.distinct_outputs.empty();
+  }
+
+  void check_expression(const Expression& root, Position position) {
+    visit_nodes(root, [&](const Expression& node) {
+      if (is_consuming_call(node)) {
+        refuse_call(*node.function, "inside an expression");
+      }
+      if (!node.query) {
+        return;
+      }
+      // These two kinds join their rows to the enclosing query. The others yield one value.
+      const bool is_join = node.kind == ExpressionKind::kAnyRow || analyze_part(*node.query).second;
+      Position inner = position.enter_subquery();
+      inner.is_limited = is_join ? position.is_limited : node.kind == ExpressionKind::kExists;
+      check_query(*node.query, inner);
+    });
+  }
+
+  void check_row_function(const Expression& call, Position position) {
+    if (!is_consuming_call(call)) {
+      check_expression(call, position);
+      return;
+    }
+    const std::pair<bool, std::string_view> refusals[] = {
+        {position.is_in_view, "in a view"},
+        {position.is_recursive, "in a recursive term"},
+        {position.is_correlated, "in a correlated subquery or join"},
+        {position.is_limited, "where LIMIT, OFFSET or EXISTS can discard its rows"}};
+    for (const auto& [applies, description] : refusals) {
+      if (applies) {
+        refuse_call(*call.function, description);
+      }
+    }
+    if (!has_constant_target(call) &&
+        (!position.is_top_level || !reads_column(call.arguments[0]))) {
+      refuse_call(*call.function,
+                  "with a slot_name other than a constant, a parameter or a column of the "
+                  "top-level query");
+    }
+    for (const Expression& argument : call.arguments) {
+      check_expression(argument, position);
+    }
+  }
+
+  static bool reads_column(const Expression& expression) {
+    const Usage usage(expression);
+    return usage.is_correlated() && usage.subqueries.empty() && !usage.is_volatile;
+  }
+
+  void check_from(const FromItem& from, const std::optional<Expression>& where, Position position) {
+    const JoinList list(from, where);
+    for (size_t index = 0; index < list.get_items().size(); ++index) {
+      check_item(*list.get_items()[index], position);
+      if (list.is_lateral(index)) {
+        check_lateral_item(list, index, position);
+      }
+    }
+    // The caller has checked `where`, which ends the list.
+    const Expressions& conjuncts = list.get_conjuncts();
+    const size_t join_conjunct_count =
+        conjuncts.size() - (where ? split_conjunction(*where).size() : 0);
+    for (const Expression* conjunct : std::span(conjuncts).first(join_conjunct_count)) {
+      check_expression(*conjunct, position);
+    }
+  }
+
+  [[gnu::noinline]] static void check_lateral_item(const JoinList& list, size_t index,
+                                                   Position position) {
+    const FromItem& item = *list.get_items()[index];
+    const Usage usage(item);
+    // A subquery that only reads the stored rows of a WITH query has no effect of its own.
+    const Function* function = item.kind == FromKind::kFunction ? find_checked_function(usage)
+                                                                : usage.destructive_function;
+    if (function == nullptr) {
+      return;
+    }
+    const bool has_constant_targets =
+        item.kind == FromKind::kFunction &&
+        std::ranges::all_of(item.functions, has_constant_target, &RowFunction::call);
+    if (!item.children.empty() || (!position.is_top_level && !has_constant_targets)) {
+      refuse_call(*function, "as a lateral call whose rows an enclosing clause can filter");
+    }
+    if (!list.selects_arguments_first(index)) {
+      refuse_call(*function, "as a lateral call whose arguments are filtered or joined after it");
+    }
+  }
+
+  void check_item(const FromItem& item, Position position) {
+    stack_guard_.check_depth();
+    for (const RowFunction& function : item.functions) {
+      check_row_function(function.call, position);
+    }
+    position.is_top_level = false;
+    position.is_in_view |= item.kind == FromKind::kBarrier;
+    if (item.kind == FromKind::kCommonTable) {
+      // Its rows are stored, so it runs once wherever it is read.
+      const Position inner{.is_in_view = position.is_in_view, .is_limited = position.is_limited};
+      if (position.is_limited) {
+        limited_tables_.emplace_back(item.common_table, inner);
+      } else {
+        check_common_table(*item.common_table, inner);
+      }
+    } else if (item.kind != FromKind::kFunction) {
+      const auto [has_effect, is_correlated] = analyze_part(item);
+      position.is_correlated |= is_correlated;
+      if (has_effect) {
+        check_item_parts(item, position);
+      }
+    }
+  }
+
+  void check_item_parts(const FromItem& item, Position position) {
+    if (item.kind == FromKind::kJoin && !item.is_nullable_child(0)) {
+      check_from(item, std::nullopt, position);
+      return;
+    }
+    for (const FromItem& child : item.children) {
+      check_from(child, std::nullopt, position);
+    }
+    if (item.condition) {
+      check_expression(*item.condition, position);
+    }
+    for (const Query* query : list_item_queries(item)) {
+      check_query(*query, position);
+    }
+    for (const std::vector<Expression>& row : item.rows) {
+      for (const Expression& value : row) {
+        check_expression(value, position);
+      }
+    }
+  }
+
+  void check_common_table(const CommonTable& table, Position position) {
+    if (!checked_tables_.insert(&table).second) {
+      return;
+    }
+    check_query(*table.query, position);
+    if (table.recursive_query) {
+      position.is_recursive = true;
+      check_query(*table.recursive_query, position);
+    }
+  }
+
+  absl::flat_hash_set<const CommonTable*> checked_tables_;
+  std::vector<std::pair<const CommonTable*, Position>> limited_tables_;
+  StackGuard stack_guard_;
+};
+
+}  // namespace
+
+void check_statement_effects(const BoundStatement& statement, bool discards_rows) {
+  const Usage usage(statement);
+  if (find_checked_function(usage) == nullptr) {
+    return;
+  }
+  if (discards_rows && usage.consuming_function != nullptr) {
+    refuse_call(*usage.consuming_function, "in EXPLAIN ANALYZE");
+  }
+  EffectChecker checker;
+  for (const StatementBody* body : list_bodies(statement)) {
+    checker.check_body(*body);
+  }
+  checker.check_limited_tables();
+}
+
+void check_view_effects(const Query& definition) {
+  EffectChecker checker;
+  checker.check_query(definition, {.is_in_view = true});
+  checker.check_limited_tables();
+}
+
+}  // namespace walshift::sql
