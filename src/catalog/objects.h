@@ -176,8 +176,8 @@ struct Table {
 
   // Replaces `values` with one value per element of `columns`. Dropped columns are NULL, and the
   // values of `skipped_columns` are unspecified. Returns the result of types::decode_row.
-  bool decode_row(std::string_view encoded_row, types::Row& values,
-                  types::ColumnMask skipped_columns = 0) const;
+  [[nodiscard]] bool decode_row(std::string_view encoded_row, types::Row& values,
+                                types::ColumnMask skipped_columns = 0) const;
 
   const Column& get_column(AttributeNumber number) const { return columns[number - 1]; }
   std::vector<std::string> get_column_names(const std::vector<AttributeNumber>& numbers) const;

@@ -47,9 +47,9 @@ TEST_F(CatalogTest, DecodesOldRowWithAddedAndDroppedColumns) {
   table.columns.push_back({"priority", 3, types::kInt4});
   types::append_field(table.missing_values, 3, Value::from_integer(7));
   types::Row values;
-  table.decode_row(row, values);
+  EXPECT_FALSE(table.decode_row(row, values));
   EXPECT_EQ(values, (types::Row{Value::from_integer(1), {}, Value::from_integer(7)}));
-  table.decode_row(types::encode_row(types::Row(3)), values);
+  EXPECT_FALSE(table.decode_row(types::encode_row(types::Row(3)), values));
   EXPECT_TRUE(values[2].is_null());
 }
 
