@@ -129,6 +129,13 @@ std::vector<ArchiveFile> list_files(const Path& cluster_directory,
   return files;
 }
 
+void sync_hour_directory(const Path& hour_directory) {
+  const Path cluster_directory = hour_directory.parent_path();
+  for (const Path& path : {hour_directory, cluster_directory, cluster_directory.parent_path()}) {
+    File(path, File::Mode::kRead).sync_or_throw();
+  }
+}
+
 ArchiveFile write_file(const Path& cluster_directory, const ArchiveHeader& header,
                        std::string_view records) {
   std::string bytes = encode_header(header);
@@ -142,11 +149,9 @@ ArchiveFile write_file(const Path& cluster_directory, const ArchiveHeader& heade
   bytes.resize(header_size + size);
 
   const Path hour_directory = cluster_directory / format_hour(get_wall_time());
-  if (fs::create_directories(hour_directory)) {
-    for (const char* ancestor : {"..", "../.."}) {
-      File(hour_directory / ancestor, File::Mode::kRead).sync_or_throw();
-    }
-  }
+  // Not their parent, which is missing while its volume is unmounted.
+  fs::create_directory(cluster_directory);
+  fs::create_directory(hour_directory);
   const wal::LogPosition end{header.history.get_term_at(header.end_lsn), header.end_lsn};
   const Path path = hour_directory / format_file_name(header.start_lsn, end);
   // Another node may be writing the same file.
@@ -163,7 +168,7 @@ ArchiveFile write_file(const Path& cluster_directory, const ArchiveHeader& heade
   }
   fs::rename(temporary_path, path);
   std::move(temporary_file_remover).Cancel();
-  File(hour_directory, File::Mode::kRead).sync_or_throw();
+  sync_hour_directory(hour_directory);
   return {path, header.start_lsn, end};
 }
 

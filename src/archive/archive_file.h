@@ -35,7 +35,11 @@ Path get_cluster_directory(const Path& archive_directory, uint64_t system_identi
 std::vector<ArchiveFile> list_files(const Path& cluster_directory,
                                     std::optional<WallTime> min_write_time = std::nullopt);
 
-// Compresses `records`, and creates their file atomically and durably.
+// Makes the files in `hour_directory` durable, including the entries that lead to it.
+void sync_hour_directory(const Path& hour_directory);
+
+// Compresses `records`, and creates their file atomically and durably. The parent of
+// `cluster_directory` must exist.
 ArchiveFile write_file(const Path& cluster_directory, const ArchiveHeader& header,
                        std::string_view records);
 

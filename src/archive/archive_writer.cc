@@ -40,7 +40,14 @@ ArchiveWriter::ArchiveWriter(const Path& archive_directory, uint64_t system_iden
       wal_(wal) {}
 
 std::vector<ArchiveFile> ArchiveWriter::list_archive(std::optional<WallTime> min_write_time) {
-  return access_archive(std::bind_front(list_files, directory_, min_write_time));
+  return access_archive([directory = directory_, min_write_time] {
+    if (!std::filesystem::is_directory(directory.parent_path())) {
+      throw Error(sql_state::kObjectNotInPrerequisiteState,
+                  "\"{}\" is not an existing directory; mount its volume or create it",
+                  directory.parent_path().native());
+    }
+    return list_files(directory, min_write_time);
+  });
 }
 
 // Committed WAL is replaced only by a later history epoch.
@@ -51,9 +58,14 @@ void ArchiveWriter::check_history(const ArchiveFile& file) const {
   }
 }
 
-void ArchiveWriter::adopt_file(const ArchiveFile& file) {
+// A file is visible from its rename on, also if its writer's directory sync has failed or is
+// pending.
+void ArchiveWriter::adopt_file(const ArchiveFile& file, const std::set<Path>& hour_directories) {
   const ArchiveHeader header =
-      access_archive(std::bind_front(read_header, file, system_identifier_));
+      access_archive([file, hour_directories, system_identifier = system_identifier_] {
+        std::ranges::for_each(hour_directories, sync_hour_directory);
+        return read_header(file, system_identifier);
+      });
   bool is_matching = true;
   wal_.visit_record_before(file.end.lsn, [&](const wal::Record& record) {
     is_matching = record.end_lsn == file.end.lsn &&
@@ -103,7 +115,7 @@ Lsn ArchiveWriter::follow_files(Lsn commit_lsn, bool is_primary) {
   if (last_file_ && end_lsn_ >= oldest_lsn) {
     files = list_archive(listing_time_ - kMaxClockSkew);
   }
-  // The last file is also absent if the volume has been unmounted or replaced.
+  // The last file is also absent if the volume has been replaced.
   if (std::ranges::none_of(files, [&](const ArchiveFile& file) {
         return file.start_lsn < end_lsn_ && end_lsn_ <= file.end.lsn;
       })) {
@@ -111,6 +123,7 @@ Lsn ArchiveWriter::follow_files(Lsn commit_lsn, bool is_primary) {
     restart_search(files, oldest_lsn);
   }
   const ArchiveFile* newest_file = nullptr;
+  std::set<Path> hour_directories;  // Of the files that lead to newest_file.
   Lsn archived_lsn = end_lsn_;
   Lsn unverified_lsn = kInvalidLsn;  // Of a file with WAL that this standby has yet to receive.
   for (const ArchiveFile& file : files) {
@@ -122,13 +135,14 @@ Lsn ArchiveWriter::follow_files(Lsn commit_lsn, bool is_primary) {
     }
     if (wal_.contains(file.end)) {
       newest_file = &file;
+      hour_directories.insert(file.path.parent_path());
       archived_lsn = file.end.lsn;
     } else if (file.end.lsn > commit_lsn && file.end.term >= wal_.get_term_at(commit_lsn)) {
       unverified_lsn = commit_lsn;
     }
   }
   if (newest_file != nullptr && (!last_file_ || archived_lsn > end_lsn_)) {
-    adopt_file(*newest_file);
+    adopt_file(*newest_file, hour_directories);
   }
   listing_time_ = start_time;
   return std::max(end_lsn_, unverified_lsn);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "archive/archive_file.h"
 #include "wal/wal.h"
 
@@ -14,7 +16,7 @@ class ArchiveWriter {
   ArchiveWriter(const Path& archive_directory, uint64_t system_identifier, wal::Wal& wal);
 
   // Lists the archive, and returns the LSN up to which it has the node's retained WAL. Throws 55000
-  // if it has WAL that this cluster cannot have written.
+  // if its directory is missing, or has WAL that this cluster cannot have written.
   Lsn find_end_lsn(Lsn commit_lsn, bool is_primary);
 
   // Writes one file with the next records before `commit_lsn`, which must exceed the result of
@@ -30,7 +32,7 @@ class ArchiveWriter {
  private:
   std::vector<ArchiveFile> list_archive(std::optional<WallTime> min_write_time);
   void check_history(const ArchiveFile& file) const;
-  void adopt_file(const ArchiveFile& file);
+  void adopt_file(const ArchiveFile& file, const std::set<Path>& hour_directories);
   void restart_search(const std::vector<ArchiveFile>& files, Lsn oldest_lsn);
   Lsn follow_files(Lsn commit_lsn, bool is_primary);
 

@@ -79,6 +79,29 @@ Lsn Archiver::get_durable_lsn() const {
   return std::min(commit_lsn, wal_.get_flush_watermark().get_lsn());
 }
 
+// A failed round is always followed by the delay.
+void Archiver::wait_for_round() {
+  const TimePoint deadline = make_deadline(replicator_.has_lease() ? kPrimaryDelay : kStandbyDelay);
+  const Lsn due_lsn = find_problem() ? kMaxLsn : get_due_lsn();
+  const runtime::Watermark::Alarm commit_alarm(replicator_.get_commit_watermark(), due_lsn);
+  const runtime::Watermark::Alarm flush_alarm(wal_.get_flush_watermark(), due_lsn);
+  runtime::Task::get_current().wait_until(
+      [&] { return is_stopping_ || get_durable_lsn() >= due_lsn; }, deadline);
+}
+
+Lsn Archiver::get_due_lsn() const {
+  return std::max(get_status().archived_lsn, wal_.get_retention().get_oldest_lsn()) + max_lag_size_;
+}
+
+Lsn Archiver::compute_backlog_limit() const {
+  // A standby that keeps up never waits, so a slow archive delays no commit.
+  const bool has_large_backlog = replicator_.get_status().heartbeat_commit_lsn >
+                                 wal_.get_insert_watermark().get_lsn() + max_lag_size_;
+  const bool is_working =
+      required_lsn_ != kMaxLsn && replicator_.get_catch_up_lsn() && !find_problem();
+  return has_large_backlog && is_working ? get_due_lsn() : kMaxLsn;
+}
+
 void Archiver::archive_committed_wal(archive::ArchiveWriter& writer) {
   runtime::check_interrupts();
   replicator_.get_commit_watermark().wait_for(get_status().archived_lsn + 1);
@@ -86,9 +109,7 @@ void Archiver::archive_committed_wal(archive::ArchiveWriter& writer) {
   if (const LockGuard lock(status_mutex_); !round_start_time_) {
     round_start_time_ = progress_time_ = get_monotonic_time();
   }
-  runtime::Task::get_current().wait_until(
-      [this] { return is_stopping_.load(); },
-      make_deadline(replicator_.has_lease() ? kPrimaryDelay : kStandbyDelay));
+  wait_for_round();
   for (Lsn archived_lsn = kInvalidLsn; archived_lsn < target_lsn;) {
     archived_lsn = writer.find_end_lsn(get_durable_lsn(), replicator_.has_lease());
     record_progress(writer, archived_lsn);
@@ -124,6 +145,7 @@ Lsn Archiver::find_cluster_required_lsn(const replication::Status& status) const
 
 // A member that loses its disk gets from its peers the WAL that its own archive still lacks.
 void Archiver::update_retention(const replication::Status& status, uint64_t max_keep_size) {
+  max_lag_size_ = max_keep_size / 4;
   const Lsn required_lsn = find_cluster_required_lsn(status);
   if (required_lsn == kMaxLsn) {
     hold_.reset();

@@ -41,11 +41,14 @@ class Archiver {
   // First archives the remaining WAL, unless the archive fails or hangs. Idempotent.
   void stop();
 
-  // The two methods below are for one thread, which calls them several times a second.
+  // The three methods below are for one thread, which calls them several times a second.
 
   // Retains up to `max_keep_size` bytes of WAL for this node's archive, and as much for the
   // archives of other members as the Replicator does for their logs.
   void update_retention(const replication::Status& status, uint64_t max_keep_size);
+  // Returns the LSN at which a standby that catches up should wait for a working archive, whose WAL
+  // it could otherwise not retain, or kMaxLsn.
+  Lsn compute_backlog_limit() const;
   // Gives the WAL its times while any member archives.
   void update_commit_times(const replication::Status& status);
 
@@ -60,7 +63,9 @@ class Archiver {
  private:
   [[noreturn]] void run_rounds(const Path& directory);
   void archive_committed_wal(archive::ArchiveWriter& writer);
+  void wait_for_round();
   Lsn get_durable_lsn() const;
+  Lsn get_due_lsn() const;
   void record_progress(const archive::ArchiveWriter& writer, Lsn archived_lsn);
 
   const uint64_t system_identifier_;
@@ -69,6 +74,8 @@ class Archiver {
   std::unique_ptr<wal::RetentionHold> hold_;
   TimePoint time_record_deadline_;
   std::atomic<Lsn> required_lsn_ = kMaxLsn;
+  // With more unarchived WAL than this, a round starts without its delay.
+  std::atomic<uint64_t> max_lag_size_ = 0;
   std::atomic<bool> is_stopping_ = false;
 
   mutable Mutex status_mutex_;

@@ -75,7 +75,8 @@ void DiskMonitor::limit_backlog() {
   };
   // Both are within the reserve, where checkpoints start. The WAL's preallocation takes some of the
   // rest. A slot can keep three segments on any disk, and commits must not wait for those.
-  node_.set_backlog_limits(compute_limit(space.reserve_size / 8 * 7, 2, soft_pause_deadline_),
+  const Lsn soft_limit = compute_limit(space.reserve_size / 8 * 7, 2, soft_pause_deadline_);
+  node_.set_backlog_limits(std::min(soft_limit, node_.get_archiver().compute_backlog_limit()),
                            compute_limit(space.reserve_size / 4 * 3, 3, hard_pause_deadline_));
 }
 
@@ -85,12 +86,15 @@ void DiskMonitor::limit_retention(const DiskSpace& space) {
   const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
   const uint64_t wal_size = wal.get_flush_watermark().get_lsn() - oldest_lsn;
   const uint64_t keep_size = space.get_wal_keep_size(wal_size);
+  // A member that loses its WAL can reseed, but an archive cannot, so it yields only what is
+  // needed.
+  const uint64_t peer_keep_size = space.available_size < space.reserve_size ? 0 : keep_size;
   replicator.set_peer_wal_keep_size(
-      std::max(std::min(keep_size, max_peer_wal_keep_size_.load()), kMinPeerWalKeepSize));
+      std::max(std::min(peer_keep_size, max_peer_wal_keep_size_.load()), kMinPeerWalKeepSize));
   const replication::Status status = replicator.get_status();
   node_.get_archiver().update_retention(status, std::max(keep_size, kMinArchiveWalKeepSize));
   node_.get_archiver().update_commit_times(status);
-  if (wal_size > keep_size) {
+  if (wal_size > peer_keep_size) {
     wal.remove_unretained_segments();
   }
 }

@@ -21,9 +21,7 @@ struct DiskSpace {
   // Returns how much WAL the node may retain for members and archives that lag, if its WAL now has
   // `wal_size` bytes. The remaining quarter is for compactions and large transactions.
   uint64_t get_wal_keep_size(uint64_t wal_size) const {
-    return available_size < reserve_size
-               ? 0
-               : subtract_saturating(wal_size + available_size, 2 * reserve_size) / 4 * 3;
+    return subtract_saturating(wal_size + available_size, 2 * reserve_size) / 4 * 3;
   }
 };
 

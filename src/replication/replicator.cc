@@ -516,7 +516,7 @@ class Replicator::Implementation final : private consensus::Environment {
     status_.is_voter = consensus_.is_voter();
     status_.is_primary_disk_full = consensus_.is_primary_disk_full();
     status_.has_backlog = consensus_.has_backlog();
-    heartbeat_commit_lsn_ = consensus_.get_heartbeat_commit_lsn();
+    status_.heartbeat_commit_lsn = consensus_.get_heartbeat_commit_lsn();
     for (PeerStatus& peer : status_.peers) {
       const StandbyProgress progress =
           leadership.is_primary ? advance_progress(peer) : StandbyProgress();
@@ -649,7 +649,6 @@ class Replicator::Implementation final : private consensus::Environment {
   std::map<NodeId, ArchiveReport> archive_reports_ GUARDED_BY(mutex_);
   bool is_stopped_ GUARDED_BY(mutex_) = false;
   bool lacks_quorum_ GUARDED_BY(mutex_) = false;
-  Lsn heartbeat_commit_lsn_ GUARDED_BY(mutex_) = kInvalidLsn;
 
   // Only for the loop's thread.
   const std::unique_ptr<wal::RetentionHold> peer_hold_;
@@ -793,7 +792,7 @@ bool Replicator::promote(TimePoint deadline) {
       is_caught_up = false;  // The node may be missing any number of commits.
       target_expiry = {};
     } else if (is_expired || applied_lsn >= target_lsn) {
-      target_lsn = std::max(state.heartbeat_commit_lsn_, state.commit_watermark_.get_lsn());
+      target_lsn = std::max(state.status_.heartbeat_commit_lsn, state.commit_watermark_.get_lsn());
       target_expiry = make_deadline(kMaxReplayLag);
       is_caught_up = !is_expired || applied_lsn >= target_lsn;
     }

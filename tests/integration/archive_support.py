@@ -11,6 +11,11 @@ from harness.server import parse_lsn
 from harness.system import reserve_ports, run_command, wait_until
 
 
+def create_archive(parent_directory, name="archive"):
+    (parent_directory / name).mkdir()
+    return parent_directory / name
+
+
 def read_metric(node, name):
     return float(re.search(rf"^{name}{{.*}} (.*)", node.fetch_text("/metrics"), re.M)[1])
 

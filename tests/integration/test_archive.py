@@ -10,13 +10,12 @@ import pytest
 
 from harness.server import format_lsn, parse_lsn
 from harness.system import run_command, send_signal, wait_until
-from tests.integration.archive_support import (change_setting, create_backup, force_primary,
-                                               get_oldest_lsn, get_problem_codes,
+from tests.integration.archive_support import (change_setting, create_archive, create_backup,
+                                               force_primary, get_oldest_lsn, get_problem_codes,
                                                list_archive_files, read_metric, restore_cluster,
                                                wait_for_archive, write_wal)
 from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import hold_injection_point
-from tests.integration.test_failed_writes import restart_with_faults  # noqa: F401
 
 CREATE_ITEMS = "CREATE TABLE items (id int PRIMARY KEY, label text)"
 READ_POSITION = "SELECT clock_timestamp()::text, pg_current_wal_lsn()::text"
@@ -39,7 +38,7 @@ def read_ids(cluster):
 def history(start_shared_cluster, tmp_path_factory):
     """A backup and an archive, with the time, LSN and totals after each statement."""
     directory = tmp_path_factory.mktemp("history")
-    cluster = start_shared_cluster(1, {"wal_archive_directory": directory / "archive",
+    cluster = start_shared_cluster(1, {"wal_archive_directory": create_archive(directory),
                                        "transaction_spill_threshold": "64kB"})
     [node], points = cluster.nodes, {}
     with node.connect() as connection:
@@ -178,7 +177,7 @@ def test_files_of_another_cluster_are_refused(node, archive_copy, tmp_path, get_
 
 def test_commits_from_before_archiving_have_no_time(node, tmp_path, get_restore_error):
     node.execute(CREATE_ITEMS)
-    backup, archive = create_backup(node, tmp_path / "backup"), tmp_path / "archive"
+    backup, archive = create_backup(node, tmp_path / "backup"), create_archive(tmp_path)
     node.execute("INSERT INTO items VALUES (1)")
     [(time, lsn)] = node.execute(READ_POSITION)
     node.execute("INSERT INTO items VALUES (2)")
@@ -207,7 +206,7 @@ def test_commit_time_takes_three_bytes(node, tmp_path):
 def test_one_standby_can_archive_for_the_cluster(start_cluster, tmp_path):
     primary, standby = start_cluster(2).nodes
     primary.execute(CREATE_ITEMS)
-    change_setting(standby, "wal_archive_directory", tmp_path / "archive")
+    change_setting(standby, "wal_archive_directory", create_archive(tmp_path))
     wait_for_archive(standby)
     backup = create_backup(standby, tmp_path / "backup")
     primary.execute("INSERT INTO items VALUES (1)")
@@ -228,7 +227,7 @@ def test_stopping_node_archives_its_last_commits(start_cluster, tmp_path):
 
 
 def test_forced_primary_starts_another_history(start_cluster, tmp_path, get_restore_error):
-    archive = tmp_path / "archive"
+    archive = create_archive(tmp_path)
     cluster = start_cluster(3, {"wal_archive_directory": archive})
     primary, standby, survivor = cluster.nodes
     primary.execute(CREATE_ITEMS + "; INSERT INTO items VALUES (1)")
@@ -256,7 +255,7 @@ def test_forced_primary_starts_another_history(start_cluster, tmp_path, get_rest
 
 
 def test_older_copy_of_the_directory_does_not_write_to_the_archive(start_cluster, tmp_path):
-    [node] = start_cluster(1, {"wal_archive_directory": tmp_path / "archive"}).nodes
+    [node] = start_cluster(1, {"wal_archive_directory": create_archive(tmp_path)}).nodes
     node.stop()
     shutil.copytree(node.directory, tmp_path / "older")
     node.start()
@@ -273,8 +272,8 @@ def test_older_copy_of_the_directory_does_not_write_to_the_archive(start_cluster
     assert list_archive_files(tmp_path / "archive") == expected_files
 
 
-def test_failing_archive_stops_no_commit_and_loses_no_wal(
-        start_cluster, tmp_path, restart_with_faults):  # noqa: F811
+def test_failing_archive_stops_no_commit_and_loses_no_wal(start_cluster, tmp_path,
+                                                          restart_with_faults):
     archive = tmp_path / "archive"
     archive.write_text("not a directory")
     [node] = start_cluster(1, {"wal_archive_directory": archive}).nodes
@@ -288,6 +287,7 @@ def test_failing_archive_stops_no_commit_and_loses_no_wal(
     node.execute("CHECKPOINT")
     with faults.fail_calls("sync_errno", errno.EIO, ".walz"):
         archive.unlink()
+        archive.mkdir()
         wait_until(lambda: faults.failure_count, "a failed sync")
         node.execute("INSERT INTO items VALUES (2)")
     oldest_lsn = get_oldest_lsn(node)
@@ -304,7 +304,7 @@ def test_failing_archive_stops_no_commit_and_loses_no_wal(
 
 def test_hung_archive_yields_to_a_full_disk_and_to_a_stop(start_cluster, tmp_path,
                                                           get_restore_error):
-    archive = tmp_path / "archive"
+    archive = create_archive(tmp_path)
     [node] = start_cluster(1, {"wal_archive_directory": archive}).nodes
     backup = create_backup(node, tmp_path / "backup")
     wait_for_archive(node)

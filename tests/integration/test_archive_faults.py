@@ -17,8 +17,8 @@ import psycopg
 
 from harness.server import format_lsn, parse_lsn
 from harness.system import wait_until
-from tests.integration.archive_support import (create_backup, read_metric, restore_cluster,
-                                               wait_for_archive, write_wal)
+from tests.integration.archive_support import (create_archive, create_backup, read_metric,
+                                               restore_cluster, wait_for_archive, write_wal)
 
 POINT_COUNT = int(os.environ.get("RESTORE_POINT_COUNT", 6))
 ROUND_COUNT = int(os.environ.get("ARCHIVE_FAULT_ROUNDS", 1))
@@ -128,7 +128,7 @@ def test_restores_equal_prefixes_of_the_history(start_cluster, tmp_path):
     print(f"ARCHIVE_SEED={seed}")
     generator = random.Random(seed)
     # Two nodes share an archive, and two have their own. Each must be complete by itself.
-    archives = [tmp_path / name for name in ("shared", "node3", "node4")]
+    archives = [create_archive(tmp_path, name) for name in ("shared", "node3", "node4")]
     cluster = start_cluster(4, {"wal_archive_directory": archives[0],
                                 "transaction_spill_threshold": "64kB"})
     for node, archive in zip(cluster.nodes[2:], archives[1:]):

@@ -124,6 +124,7 @@ def check_tables(server, expected_tables):
 
 def test_stream_nodes_subscriber_and_archive_agree(start_cluster, tmp_path):
     archive_directory = tmp_path / "archive"
+    archive_directory.mkdir()
     settings = {"transaction_spill_threshold": "16kB"}
     cluster = start_cluster(4, {**settings, "wal_archive_directory": archive_directory})
     link = Link(add_password(cluster.make_primary_endpoint(), cluster.nodes[0].password),

@@ -74,6 +74,7 @@ def test_damaged_or_unrelated_files_are_not_reused(start_cluster, tmp_path):
 
 def test_pruning_keeps_the_newest_backups_restorable(start_cluster, tmp_path):
     archive, parent = tmp_path / "archive", tmp_path / "backups"
+    archive.mkdir()
     cluster = start_cluster(1, {"wal_archive_directory": archive})
     [node], backups = cluster.nodes, []
     for name in "c", "b", "a":
@@ -102,6 +103,7 @@ def test_pruning_keeps_the_newest_backups_restorable(start_cluster, tmp_path):
 
 def test_seeded_nodes_need_no_copy_from_a_peer(start_cluster, tmp_path):
     archive = tmp_path / "archive"
+    archive.mkdir()
     cluster = start_cluster(3, {"wal_archive_directory": archive})
     primary, _, replaced_node = cluster.nodes
     insert_items(primary, 1000)
