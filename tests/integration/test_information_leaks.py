@@ -39,6 +39,8 @@ INDEXED_VIEWS = {
 VIEWS = INDEXED_VIEWS | {
     "grouped": """SELECT id, secret, grade FROM salaries GROUP BY 1, 2, 3
                   HAVING min(tenant) = 'reader'""",
+    "lateral": """SELECT id, secret, grade FROM salaries, generate_series(grade, grade)
+                  WHERE tenant = 'reader' OR generate_series < 0""",
     "united": "TABLE filtered UNION TABLE joined",
     "excepted": """SELECT id, secret, grade FROM salaries
                    EXCEPT SELECT id, secret, grade FROM salaries WHERE tenant <> 'reader'""",

@@ -46,6 +46,9 @@ enum class ExpressionKind : uint8_t {
   kArraySubquery,
   // Three-valued OR of arguments[0] over the rows of `query`, each stored from frame[`index`] on.
   kAnyRow,
+  // arguments[0], or true if that fails because of the values that it reads. Only the planner
+  // creates it; see planner/prefilters.h.
+  kTrueOnError,
 };
 
 struct RecordField {

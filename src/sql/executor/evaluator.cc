@@ -167,6 +167,19 @@ types::Row evaluate_arguments(const Expression& expression, Execution& execution
   return array;
 }
 
+[[gnu::noinline]] Value evaluate_ignoring_errors(const Expression& condition,
+                                                 Execution& execution) {
+  constexpr std::string_view kIgnoredClasses[] = {"0A", "21", "22", "3D", "3F", "42", "53", "54"};
+  try {
+    return evaluate_expression(condition, execution);
+  } catch (const Error& error) {
+    if (std::ranges::count(kIgnoredClasses, error.get_state().substr(0, 2)) == 0) {
+      throw;
+    }
+    return Value::from_bool(true);
+  }
+}
+
 // Handles kSubscript and kSlice.
 [[gnu::noinline]] Value evaluate_subscript(const Expression& expression, Execution& execution) {
   const types::Row arguments = evaluate_arguments(expression, execution);
@@ -231,6 +244,8 @@ Value evaluate_node(const Expression& expression, Execution& execution) {
     case ExpressionKind::kExists:
     case ExpressionKind::kArraySubquery:
       return evaluate_subquery(expression, execution);
+    case ExpressionKind::kTrueOnError:
+      return evaluate_ignoring_errors(expression.arguments[0], execution);
   }
   log_fatal("invalid expression kind {}", static_cast<int>(expression.kind));
 }

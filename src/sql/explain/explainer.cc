@@ -191,6 +191,8 @@ std::string Explainer::format_expression(const Expression& expression) {
       return enclose_arguments("(NOT ", "", ")");
     case kIsNull:
       return enclose_arguments("(", "", " IS NULL)");
+    case kTrueOnError:
+      return enclose_arguments("TRUE_ON_ERROR(", "", ")");
     case kCase:
       return format_case(expression);
     case kCoalesce:

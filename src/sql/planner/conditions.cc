@@ -66,15 +66,6 @@ bool is_guard_operand(const Expression& node) {
                              [](const Expression* operand) { return is_guard_operand(*operand); });
 }
 
-// A match with a constant pattern can fail only because of that pattern.
-bool can_guard(const Conjunct& conjunct) {
-  const Expression& condition = *conjunct.expression;
-  const bool is_match = condition.function != nullptr && condition.arguments.size() == 2 &&
-                        condition.function->name.find('~') != std::string::npos &&
-                        is_literal(condition.arguments[1]);
-  return is_guard_operand(is_match ? condition.arguments[0] : condition);
-}
-
 // Approximates PostgreSQL's cost, in which a correlated subquery outweighs any usual expression.
 size_t count_calls(const Expression& condition) {
   constexpr size_t kSubqueryCallCount = 100;
@@ -178,6 +169,15 @@ Conjuncts take_independent_conjuncts(Conjuncts& conjuncts, const VariableSet& va
     (is_independent ? independent : conjuncts).push_back(std::move(conjunct));
   }
   return independent;
+}
+
+// A match with a constant pattern can fail only because of that pattern.
+bool can_guard(const Conjunct& conjunct) {
+  const Expression& condition = *conjunct.expression;
+  const bool is_match = condition.function != nullptr && condition.arguments.size() == 2 &&
+                        condition.function->name.find('~') != std::string::npos &&
+                        is_literal(condition.arguments[1]);
+  return is_guard_operand(is_match ? condition.arguments[0] : condition);
 }
 
 Conjuncts merge_conjuncts(Conjuncts on_conjuncts, Conjuncts where_conjuncts) {

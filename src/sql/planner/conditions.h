@@ -56,6 +56,9 @@ void move_matches_first(std::vector<Element>& elements, const auto& is_match) {
 // calls, so either clause can guard the other.
 Conjuncts merge_conjuncts(Conjuncts on_conjuncts, Conjuncts where_conjuncts);
 
+// True if `conjunct` cannot fail because of the row that it reads.
+bool can_guard(const Conjunct& conjunct);
+
 // Puts the conjuncts that cannot fail first, so that they guard the others, and the volatile ones
 // last. Keeps the order within each class.
 void order_conjuncts(Conjuncts& conjuncts);

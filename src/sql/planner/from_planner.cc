@@ -8,6 +8,7 @@
 #include "sql/planner/filter_planner.h"
 #include "sql/planner/join_planner.h"
 #include "sql/planner/join_step.h"
+#include "sql/planner/prefilters.h"
 #include "sql/planner/query_planner.h"
 #include "sql/planner/scan_planner.h"
 #include "sql/planner/subquery_planner.h"
@@ -72,6 +73,9 @@ Candidate plan_barrier(const FromItem& barrier, const Conjuncts& conjuncts, cons
                        Planner& planner) {
   BarrierConjuncts split = split_at_barrier(barrier, conjuncts);
   std::ranges::move(planner.list_conjuncts(barrier.condition), std::back_inserter(split.inside));
+  for (const Expression* condition : list_expressions(split.outside)) {
+    add_prefilter(split.inside, *condition, barrier, planner);
+  }
   Candidate plan = planner.plan_item(barrier.children[0], split.inside, goal);
   add_fallible_parts(plan, split, planner);
   add_conditions(plan, split.outside, planner.collect_live_variables(barrier), goal, planner);
@@ -140,13 +144,24 @@ Candidate plan_source(const FromItem& item, const Conjuncts& conjuncts, const Go
   plan = std::move(whole);
 }
 
-// Removes and returns the conjuncts that must precede the side effects of `item`: those of an outer
-// join that read only its other side.
+// Removes and returns the conjuncts that do not read `item`, if they must precede its side effects
+// or a lookup key that can fail. They come from the ON clause of an outer join.
 [[gnu::noinline]] Conjuncts take_gate_conjuncts(Conjuncts& conjuncts, const FromItem& item,
                                                 Planner& planner) {
-  return has_scan_side_effects(planner.get_usage()) && has_scan_side_effects(Usage(item))
-             ? take_independent_conjuncts(conjuncts, planner.collect_live_variables(item))
-             : Conjuncts();
+  const VariableSet variables = planner.collect_live_variables(item);
+  if (has_scan_side_effects(planner.get_usage()) && has_scan_side_effects(Usage(item))) {
+    return take_independent_conjuncts(conjuncts, variables);
+  }
+  const auto is_guard = [&](const Conjunct& conjunct) {
+    return !conjunct.reads_any(variables) && can_guard(conjunct);
+  };
+  Conjuncts guards;
+  std::ranges::copy_if(conjuncts, std::back_inserter(guards), is_guard);
+  if (guards.empty() || std::ranges::all_of(conjuncts, can_guard)) {
+    return {};
+  }
+  std::erase_if(conjuncts, is_guard);
+  return guards;
 }
 
 }  // namespace

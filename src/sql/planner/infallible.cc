@@ -53,6 +53,7 @@ bool is_infallible_node(const Expression& node) {
     case kCoalesce:
     case kLet:
     case kAnyElement:
+    case kTrueOnError:
       return true;
     default:
       return false;
@@ -61,6 +62,9 @@ bool is_infallible_node(const Expression& node) {
 
 std::vector<const Expression*> list_evaluated_operands(const Expression& node) {
   std::vector<const Expression*> operands;
+  if (node.kind == ExpressionKind::kTrueOnError) {
+    return operands;
+  }
   for (const Expression& argument : node.arguments) {
     if (&argument == node.arguments.data() && is_list_test(node)) {
       std::ranges::transform(argument.arguments, std::back_inserter(operands),
@@ -79,11 +83,13 @@ bool is_infallible(const Expression& expression) {
 }
 
 bool allocates_value(const Expression& expression) {
-  return contains_node(expression, [](const Expression& node) {
-    return node.kind == ExpressionKind::kCall
-               ? !is_comparison(node)
-               : node.kind == ExpressionKind::kCast && node.arguments[0].type.oid == types::kBpchar;
-  });
+  return expression.kind != ExpressionKind::kTrueOnError &&
+         contains_node(expression, [](const Expression& node) {
+           return node.kind == ExpressionKind::kCall
+                      ? !is_comparison(node)
+                      : node.kind == ExpressionKind::kCast &&
+                            node.arguments[0].type.oid == types::kBpchar;
+         });
 }
 
 }  // namespace walshift::sql

@@ -8,7 +8,8 @@ namespace walshift::sql {
 // True for a call of =, <>, <, <=, > or >=.
 bool is_comparison(const Expression& node);
 
-// Returns the arguments of `node`, with the elements of an IN list in place of their array.
+// Returns the arguments of `node` whose errors it passes on, with the elements of an IN list in
+// place of their array.
 std::vector<const Expression*> list_evaluated_operands(const Expression& node);
 
 // True if `node` cannot fail unless one of those operands does.

@@ -3,6 +3,7 @@
 #include "sql/executor/merge_append.h"
 #include "sql/planner/filter_planner.h"
 #include "sql/planner/infallible.h"
+#include "sql/planner/prefilters.h"
 #include "sql/planner/pushdown.h"
 #include "sql/planner/query_planner.h"
 
@@ -21,9 +22,10 @@ bool has_condition(const Query& query, const Expression& condition) {
 
 // The copy of an ANY test has no hash table.
 bool can_filter_with_copy(const Expression& copy) {
-  return is_infallible(copy) && !contains_node(copy, [](const Expression& node) {
-           return node.kind == ExpressionKind::kAnyElement;
-         });
+  return copy.kind == ExpressionKind::kTrueOnError ||
+         (is_infallible(copy) && !contains_node(copy, [](const Expression& node) {
+            return node.kind == ExpressionKind::kAnyElement;
+          }));
 }
 
 class SubqueryPlanner {
@@ -93,6 +95,9 @@ class SubqueryPlanner {
         copies.push_back(make_conjunct(*copy));
         copies.back().is_optional = !is_filter;
         copies.back().is_redundant = conjunct.is_redundant;
+      }
+      if (!is_present && !is_filter && !conjunct.is_optional) {
+        add_prefilter(copies, *copy, *query.from, planner_);
       }
     }
     return copies;
