@@ -5,6 +5,7 @@ import itertools
 import psycopg
 import pytest
 
+from tests.integration.slot_support import hold_injection_point
 from tests.integration.sql_outcome import capture_outcome
 
 PASSWORD = "correct-horse-17"
@@ -39,8 +40,8 @@ INDEXED_VIEWS = {
 VIEWS = INDEXED_VIEWS | {
     "grouped": """SELECT id, secret, grade FROM salaries GROUP BY 1, 2, 3
                   HAVING min(tenant) = 'reader'""",
-    "lateral": """SELECT id, secret, grade FROM salaries, generate_series(grade, grade)
-                  WHERE tenant = 'reader' OR generate_series < 0""",
+    "expanded": """SELECT id, secret, grade FROM salaries, generate_series(grade, grade)
+                   WHERE tenant = 'reader' OR generate_series < 0""",
     "united": "TABLE filtered UNION TABLE joined",
     "excepted": """SELECT id, secret, grade FROM salaries
                    EXCEPT SELECT id, secret, grade FROM salaries WHERE tenant <> 'reader'""",
@@ -98,13 +99,30 @@ def observe_query(session, query, setup):
     return outcome, session.execute("SELECT nextval('calls') - 2").fetchone()
 
 
-@pytest.mark.parametrize("view", VIEWS)
-def test_hidden_rows_change_no_outcome(servers, connection, view):
+def check_outcomes(connection, view):
     connection.prepare_threshold = None
     for query in (template.format(view) for template in QUERIES):
         expected = observe_query(connection, query, "")
         assert not isinstance(expected[0], tuple) or expected[0][0].startswith("2"), query
         assert observe_query(connection, query, HIDDEN_ROWS) == expected, query
+
+
+@pytest.mark.parametrize("view", VIEWS)
+def test_hidden_rows_change_no_outcome(servers, connection, view):
+    check_outcomes(connection, view)
+
+
+@pytest.mark.parametrize("filler", [
+    "SELECT", "INSERT INTO probes SELECT n, n FROM generate_series(4, 20000) n",
+    "INSERT INTO salaries SELECT n, n, n, n FROM generate_series(4, 20000) n"])
+def test_hidden_rows_change_no_outcome_with_statistics(start_cluster, filler):
+    node = start_cluster(1).nodes[0]
+    node.execute(SCHEMA)
+    with node.connect() as session, hold_injection_point(node, "statistics_before_analysis"):
+        session.execute(f"BEGIN; {filler}; ANALYZE; ROLLBACK")  # The statistics remain.
+        for name, query in VIEWS.items():
+            session.execute(f"CREATE VIEW {name} AS {query}; GRANT SELECT ON {name} TO reader")
+            check_outcomes(session, name)
 
 
 @pytest.mark.parametrize("view", VIEWS)
