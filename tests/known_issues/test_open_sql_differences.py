@@ -81,13 +81,6 @@ def test_subscriber_can_copy_with_the_row_filter(node, row_filter, known_failure
     check_result(sql_state, SUCCESS, known_failure)
 
 
-@mark_open_bug("small-sql-differences")
-def test_sort_key_shares_an_equal_volatile_call(node):
-    node.execute("CREATE SEQUENCE numbers; CREATE TABLE items AS SELECT 1 AS id")
-    rows = node.execute("SELECT nextval('numbers'), nextval('numbers') FROM items ORDER BY 1")
-    check_result(rows, [(1, 1)], known_failure=[(1, 2)])
-
-
 @mark_open_bug("for-update-stale-lateral-values")
 def test_lock_wait_rechecks_a_union_with_a_volatile_source(node, connect):
     node.execute("CREATE TABLE orders AS SELECT 'open' AS state")
@@ -109,19 +102,6 @@ def test_unused_row_of_a_correlated_with_query_is_not_computed(node):
             b AS NOT MATERIALIZED (SELECT id, 1 / (id - 1) AS ratio FROM a)
         SELECT x.ratio + y.ratio FROM b x, b y WHERE x.id = 2 AND y.id = 2) FROM items o"""),
                  SUCCESS, known_failure="22012")
-
-
-@mark_open_bug("volatile-condition-runs-before-join")
-def test_volatile_condition_runs_for_rows_that_a_join_removes(node, postgres):
-    def count_calls(server):
-        with server.connect() as session, session.transaction(force_rollback=True):
-            session.execute("""CREATE SEQUENCE calls;
-                CREATE TABLE items AS SELECT generate_series(1, 3) AS id;
-                CREATE TABLE orders AS SELECT 2 AS id;
-                SELECT FROM items JOIN orders USING (id) WHERE nextval('calls') + items.id > 0""")
-            return session.execute("SELECT currval('calls')").fetchone()[0]
-
-    check_result(count_calls(node), count_calls(postgres), known_failure=1)
 
 
 @mark_open_bug("constraint-misreads-constructed-vector")

@@ -156,15 +156,14 @@ void DeferredAdvances::on_commit() {
   }
 }
 
-// In an open transaction, rows can remain in a cursor or in uncommitted writes.
+// Rows can remain in a cursor, which WITH HOLD outlives its transaction, or in uncommitted writes.
 bool DeferredAdvances::has_undelivered_rows() const {
-  const auto is_unfinished = [](const Call& call) {
-    return call.initial_write_count || call.has_unfetched_rows();
-  };
+  const auto has_writes = [](const Call& call) { return call.initial_write_count.has_value(); };
   const auto is_shared = [](const auto& entry) { return entry.second.use_count() > 1; };
-  return session_.get_transaction_block().is_explicit() &&
-         (std::ranges::any_of(calls_, is_unfinished) ||
-          std::ranges::any_of(acquisitions_, is_shared));
+  return std::ranges::any_of(calls_, &Call::has_unfetched_rows) ||
+         (session_.get_transaction_block().is_explicit() &&
+          (std::ranges::any_of(calls_, has_writes) ||
+           std::ranges::any_of(acquisitions_, is_shared)));
 }
 
 bool DeferredAdvances::prepare_advances() {

@@ -361,17 +361,6 @@ void move_constant_operands_first(Expression& expression) {
   }
 }
 
-// True if PostgreSQL reduces `item` to the scan of one table.
-bool is_single_table(const FromItem& item) {
-  if (item.kind == FromKind::kSubquery) {
-    const Query& query = *item.query;
-    return query.from && is_simple_query(query) && !Usage(query.outputs).is_volatile &&
-           is_single_table(*query.from);
-  }
-  return item.kind == FromKind::kBarrier ? is_single_table(item.children[0])
-                                         : item.kind == FromKind::kTable && !item.locks_rows;
-}
-
 void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) {
   const auto remove_unused_calls = [&](auto& calls) {
     const ReadCounts read_counts = calls.empty() ? ReadCounts() : count_reads(level);
@@ -381,14 +370,12 @@ void remove_unused_results(const QueryLevel& level, bool is_volatile_statement) 
   };
   if (level.query != nullptr) {
     remove_unused_calls(level.query->windows);
-    // Without any aggregate, a query that has no GROUP BY would not read its input. PostgreSQL
-    // skips only a single table then.
+    // Without any aggregate, a query that has no GROUP BY would not read its input.
     if (!level.query->aggregates.empty()) {
       const AggregateCall first = level.query->aggregates.front();
       remove_unused_calls(level.query->aggregates);
       if (level.query->aggregates.empty() && level.query->group_keys.empty() &&
-          Usage(*level.query).has_side_effects() &&
-          (level.from == nullptr || !is_single_table(*level.from))) {
+          Usage(*level.query).has_side_effects()) {
         level.query->aggregates.push_back(
             {.call = first.call, .filter = make_boolean(false), .variable = first.variable});
       }
@@ -490,6 +477,7 @@ BoundStatement rewrite_statement(BoundStatement statement) {
     normalize_conditions(level, statement.variable_types);
     push_down_conditions(level);
     simplify_outer_joins(level);
+    add_prefilters(level);
   });
   for (BoundIndexes* indexes : list_target_indexes(statement)) {
     normalize_indexes(*indexes);
