@@ -160,9 +160,7 @@ types::Row evaluate_arguments(const Expression& expression, Execution& execution
 }
 
 [[gnu::noinline]] Value evaluate_array(const Expression& expression, Execution& execution) {
-  Value array =
-      Value::from_array(evaluate_arguments(expression, execution),
-                        /*lower_bound=*/types::is_vector_type(expression.type.oid) ? 0 : 1);
+  Value array = Value::from_array(evaluate_arguments(expression, execution));
   types::check_computed_value(array);
   return array;
 }

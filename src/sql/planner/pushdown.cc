@@ -7,6 +7,7 @@
 #include "sql/planner/conditions.h"
 #include "sql/planner/infallible.h"
 #include "sql/planner/lock_planner.h"
+#include "sql/planner/semi_joins.h"
 
 namespace walshift::sql {
 namespace {
