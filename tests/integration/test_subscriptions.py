@@ -1,12 +1,15 @@
 """Walshift subscribes to PostgreSQL, and to another Walshift."""
 
+import contextlib
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
 from bench.migration import add_password, wait_for_subscriber
 from harness.cluster import Cluster
+from harness.postgres import start_postgres
 from harness.system import run_command, wait_until
 from tests.integration.slot_support import hold_injection_point
 
@@ -348,7 +351,7 @@ def test_invalid_statements_change_nothing(postgres_link, base_port):
             (f"{create} changes WITH (connect = false, enabled)", "42601"),
             (f"{create} changes WITH (slot_name = NONE)", "42601"),
             (f"{create} changes WITH (slot_name = 'a\"b')", "42602"),
-            (f"{create} changes WITH (slot_name = feed)", "08006"),
+            (f"{create} changes WITH (slot_name = feed)", "42710"),
             ("CREATE SUBSCRIPTION other CONNECTION 'malformed' PUBLICATION changes", "42601"),
             (f"CREATE SUBSCRIPTION other CONNECTION 'host=127.0.0.1 port={base_port}' "
              "PUBLICATION changes", "08006"),
@@ -457,3 +460,237 @@ def test_forced_primary_continues_only_with_a_new_slot_name(postgres_link, clust
     link.alter_subscription("SET (slot_name = feed)", "ENABLE")
     assert link.read_applied_rows() == [(1, None)]
     primary.execute("DROP SUBSCRIPTION feed")
+
+
+@contextlib.contextmanager
+def delay_copy_of_details(link):
+    """Yields after the snapshot, while all four copy threads wait for other tables."""
+    names = [f"early_{index}" for index in range(4)]
+    link.execute_on_both("".join(f"CREATE TABLE {name} ();" for name in names))
+    link.subscriber.execute("CREATE TABLE details (id int, amount int)")
+    with link.subscriber.connect(autocommit=False) as blocker:
+        blocker.execute(f"LOCK TABLE {', '.join(names)}")
+        link.subscribe(f"TABLE {', '.join(names)}, details WITH (publish_via_partition_root)")
+        wait_until(lambda: len(link.subscriber.execute(
+            "SELECT FROM pg_locks WHERE NOT granted")) == len(names), "the copies")
+        yield
+    try:
+        wait_for_subscriber(link.publisher, link.subscriber, 60)
+    finally:
+        link.execute_on_both(f"DROP TABLE {', '.join(names)}")
+
+
+def test_copy_has_the_rows_of_a_table_that_is_rewritten_after_the_snapshot(link):
+    link.publisher.execute("CREATE TABLE details AS SELECT n AS id, n AS amount "
+                           "FROM generate_series(1, 1000) AS n")
+    with delay_copy_of_details(link):
+        link.publisher.execute("ALTER TABLE details ALTER amount TYPE bigint")
+    link.assert_equal_rows("SELECT count(*), sum(id) FROM details")
+
+
+def test_copy_has_the_rows_of_a_partition_that_is_rewritten_after_the_snapshot(postgres_link):
+    link = postgres_link
+    link.publisher.execute("""
+        CREATE TABLE details (id int, amount int) PARTITION BY LIST (id);
+        CREATE TABLE some_details PARTITION OF details DEFAULT PARTITION BY LIST (amount);
+        CREATE TABLE leaf_details PARTITION OF some_details DEFAULT;
+        INSERT INTO details SELECT generate_series(1, 1000)""")
+    with delay_copy_of_details(link):
+        link.publisher.execute("ALTER TABLE leaf_details SET UNLOGGED; "
+                               "ALTER TABLE leaf_details SET LOGGED")
+    link.assert_equal_rows("SELECT count(*), sum(id) FROM details")
+
+
+@pytest.fixture
+def start_publishers(postgres_binary_directory, node):
+    """Returns a new PostgreSQL cluster with asynchronous standbys, and a link to its primary."""
+    def start_linked_cluster(node_count=1):
+        publishers = stack.enter_context(start_postgres(
+            postgres_binary_directory, node_count,
+            {"fsync": "off", "synchronous_standby_names": "", "hot_standby_feedback": "on"}))
+        link = Link(publishers.get_primary(), node)
+        link.execute_on_both("CREATE TABLE items (id int PRIMARY KEY, body text)")
+        return publishers, link
+
+    with contextlib.ExitStack() as stack:
+        yield start_linked_cluster
+
+
+def start_new_timeline(publishers):
+    """Starts the stopped primary with an archive recovery, which ends like a promotion."""
+    primary = publishers.get_primary()
+    (primary.directory / "recovery.signal").touch()
+    with (primary.directory / "postgresql.conf").open("a") as configuration:
+        configuration.write("restore_command = 'false'\n")
+    publishers.start()
+    wait_until(lambda: not primary.fetch_value("SELECT pg_is_in_recovery()"), "the promotion")
+
+
+@contextlib.contextmanager
+def restore_publisher_afterward(publishers, link):
+    """Replaces the publisher's files with their state before the block, and leaves it stopped."""
+    directory = link.publisher.directory
+    publishers.stop()
+    run_command("cp", "--archive", directory, publishers.directory / "copy")
+    publishers.start()
+    yield
+    link.alter_subscription("DISABLE")
+    publishers.stop()
+    shutil.rmtree(directory)
+    (publishers.directory / "copy").rename(directory)
+
+
+@pytest.mark.parametrize("loss", ["stream", "copy", "timeline"])
+def test_timeline_that_lacks_applied_changes_stops_the_subscription(start_publishers, loss):
+    publishers, link = start_publishers()
+    link.subscribe(options=f"enabled = {loss != 'copy'}")
+    with restore_publisher_afterward(publishers, link):
+        if loss == "timeline":
+            link.publisher.execute("CREATE TABLE padding ()")
+            publishers.stop()
+            start_new_timeline(publishers)
+        link.publisher.execute("INSERT INTO items SELECT generate_series(1, 100)")
+        if loss == "copy":
+            # The stream cannot start, so only the table's LSN is after the fork.
+            link.alter_subscription("SET (slot_name = missing)", "ENABLE")
+            link.wait_for_error("does not exist")
+            link.alter_subscription("SET (slot_name = feed)")
+        else:
+            link.assert_equal_rows()
+    start_new_timeline(publishers)
+    link.publisher.execute("INSERT INTO items VALUES (101)")
+    link.publisher.execute("SELECT pg_switch_wal(); INSERT INTO items VALUES (102)")
+    link.alter_subscription("ENABLE")
+    link.wait_for_error("does not descend" if loss == "timeline" else "left timeline 1")
+    assert link.subscriber.fetch_value("SELECT max(id) FROM items") == 100
+
+
+def test_publisher_that_is_rewound_on_its_timeline_disables_the_subscription(start_publishers):
+    publishers, link = start_publishers()
+    link.subscribe()
+    with restore_publisher_afterward(publishers, link):
+        link.publisher.execute("INSERT INTO items SELECT generate_series(1, 5000)")
+        link.assert_equal_rows()
+    publishers.start()
+    link.alter_subscription("ENABLE")
+    wait_until(lambda: not link.subscriber.fetch_value("SELECT subenabled FROM pg_subscription"))
+    link.wait_for_error("the publisher's WAL ends at")
+
+
+def test_timelines_that_have_all_applied_changes_continue_the_stream(start_publishers):
+    publishers, link = start_publishers()
+    link.subscribe()
+    for row_id in range(3):
+        link.publisher.execute(f"INSERT INTO items VALUES ({row_id})")
+        link.assert_equal_rows()
+        publishers.stop()
+        start_new_timeline(publishers)
+    link.assert_equal_rows()
+
+
+def test_stream_of_a_standby_continues_after_its_promotion(start_publishers):
+    publishers, link = start_publishers(2)
+    primary, standby = publishers.nodes
+    if primary.fetch_value("SELECT current_setting('server_version_num')::int < 160000"):
+        pytest.skip("a standby decodes only from PostgreSQL 16 on")
+    primary.execute("CREATE PUBLICATION changes FOR ALL TABLES")
+    publishers.wait_for_replay()
+    link = Link(standby, link.subscriber)
+    with ThreadPoolExecutor() as executor:
+        creation = executor.submit(
+            link.subscriber.execute, f"CREATE SUBSCRIPTION feed CONNECTION "
+            f"{link.connection_literal} PUBLICATION changes WITH (copy_data = false)")
+        wait_until(lambda: primary.execute("SELECT pg_log_standby_snapshot()") and creation.done())
+        creation.result()
+    primary.execute("INSERT INTO items VALUES (1)")
+    wait_until(lambda: link.subscriber.execute("TABLE items"), "the stream")
+    standby.execute("SELECT pg_promote()")
+    lsn = standby.fetch_value("INSERT INTO items VALUES (2) RETURNING pg_current_wal_insert_lsn()")
+    wait_until(lambda: standby.execute(
+        f"SELECT FROM pg_replication_slots WHERE confirmed_flush_lsn > '{lsn}'"), "the feedback")
+    link.alter_subscription("DISABLE", "ENABLE")
+    standby.execute("INSERT INTO items VALUES (3)")
+    link.assert_equal_rows()
+
+
+def test_standby_that_is_listed_first_is_skipped(start_publishers):
+    publishers, link = start_publishers(2)
+    primary, standby = publishers.nodes
+    link.subscribe()
+    link.assert_equal_rows()
+    link.alter_subscription(f"CONNECTION $${primary.dsn} host=127.0.0.1,127.0.0.1 "
+                            f"port={standby.port},{primary.port}$$")
+    primary.execute("INSERT INTO items VALUES (1)")
+    link.assert_equal_rows()
+
+
+def test_change_between_two_publications_of_one_name_is_not_lost(link):
+    link.subscribe()
+    link.assert_equal_rows()
+    link.alter_subscription("DISABLE")
+    link.wait_for_idle_slots()
+    for statement in ["INSERT INTO items VALUES (1)", "DROP PUBLICATION changes",
+                      "INSERT INTO items VALUES (2)", "CREATE PUBLICATION changes FOR ALL TABLES",
+                      "CREATE PUBLICATION others", "INSERT INTO items VALUES (3)"]:
+        link.publisher.execute(statement)
+    for action in ["ENABLE", "ADD PUBLICATION others"]:
+        link.alter_subscription(action)
+        link.wait_for_error('publication "changes"')
+        assert link.subscriber.execute("TABLE items") == [(1, None)]
+    wait_until(link.has_problem, "the problem")
+
+
+def test_new_publication_can_be_added_during_a_backlog_but_replaces_none(walshift, shared_node):
+    for link in generate_link(walshift, shared_node):
+        link.subscribe()
+        link.assert_equal_rows()
+        link.alter_subscription("DISABLE")
+        link.wait_for_idle_slots()
+        link.publisher.execute("INSERT INTO items VALUES (1)")
+        link.publisher.execute("CREATE PUBLICATION others FOR ALL TABLES")
+        link.alter_subscription("SET PUBLICATION others WITH (refresh = false)", "ENABLE")
+        link.wait_for_error('publication "others"')
+        link.alter_subscription("ADD PUBLICATION changes")
+        assert link.read_applied_rows() == [(1, None)]
+        link.publisher.execute("DROP PUBLICATION others")
+        link.publisher.execute("INSERT INTO items VALUES (2)")
+        link.wait_for_error('publication "others"')
+
+
+def test_denied_copy_disables_the_subscription(postgres_link):
+    link = postgres_link
+    link.publisher.execute("CREATE ROLE reader LOGIN REPLICATION PASSWORD 'secret'; "
+                           "INSERT INTO items VALUES (1, 'private')")
+    link.connection_literal = f"$${link.publisher.dsn} user=reader password=secret$$"
+    link.subscribe("TABLE items (id)", "disable_on_error")
+    wait_until(lambda: not link.subscriber.fetch_value("SELECT subenabled FROM pg_subscription"))
+    assert link.wait_for_error("permission denied")[0].startswith("42501")
+    link.publisher.execute("GRANT SELECT (id) ON items TO reader")
+    link.alter_subscription("ENABLE")
+    assert link.read_applied_rows() == [(1, None)]
+
+
+def test_terminated_stream_does_not_disable_the_subscription(link):
+    link.subscribe(options="disable_on_error")
+    link.assert_equal_rows()
+    link.publisher.execute("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots")
+    link.publisher.execute("INSERT INTO items VALUES (1)")
+    link.assert_equal_rows()
+
+
+def test_timeouts_of_the_publisher_are_replaced(start_publishers):
+    _, link = start_publishers()
+    # A row filter shows the settings of the sessions that copy and stream.
+    link.publisher.execute("ALTER FUNCTION current_setting(text, bool) IMMUTABLE; "
+                           "INSERT INTO items VALUES (1)")
+    expected_settings = {"wal_sender_timeout": "1min", "idle_session_timeout": "0",
+                         "transaction_timeout": "0"}
+    for (name,) in link.publisher.execute("SELECT name FROM pg_settings WHERE name = ANY (%s)",
+                                          [list(expected_settings)]):
+        link.publisher.execute(f"ALTER ROLE postgres SET {name} = '10min'")
+    condition = " AND ".join(f"coalesce(current_setting('{name}', true), '0') = '{value}'"
+                             for name, value in expected_settings.items())
+    link.subscribe(f"TABLE items WHERE ({condition})")
+    assert link.read_applied_rows() == [(1, None)]
+    link.publisher.execute("INSERT INTO items VALUES (2)")
+    link.assert_equal_rows()

@@ -91,6 +91,27 @@ std::map<TableName, PublishedTable> list_published_tables(
   return tables;
 }
 
+bool lock_source_table(Publisher& publisher, const TableName& name, bool is_partitioned) {
+  if (publisher.is_walshift()) {
+    return true;  // Its snapshots include the catalog and the storage of that time.
+  }
+  // Unlike LOCK TABLE, the first query needs only the column privileges of the copy. In the second,
+  // the catalog tables show the snapshot's state, and the functions the current one.
+  const std::string query = fmt::format(
+      "SELECT FROM {0} {1} LIMIT 0; "
+      "WITH RECURSIVE old_tree (oid) AS ("
+      "SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace "
+      "WHERE nspname = {2} AND relname = {3} "
+      "UNION SELECT inhrelid FROM pg_inherits JOIN old_tree ON inhparent = oid WHERE {4}) "
+      "SELECT relname FROM old_tree JOIN pg_class USING (oid) "
+      "WHERE nullif(relfilenode, 0) IS DISTINCT FROM pg_relation_filenode(oid) "
+      "OR oid NOT IN (SELECT {5}::regclass UNION SELECT relid FROM pg_partition_tree({5}))",
+      is_partitioned ? "" : "ONLY", name.format_identifier(),
+      types::quote_literal(name.schema_name), types::quote_literal(name.name), is_partitioned,
+      types::quote_literal(name.format_identifier()));
+  return publisher.execute_query(query).empty();
+}
+
 const catalog::Table& require_target_table(const catalog::Catalog& catalog, const TableName& name) {
   const catalog::Relation relation = catalog.resolve_relation(name.schema_name, name.name, {});
   if (!relation) {

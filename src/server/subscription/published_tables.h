@@ -30,6 +30,10 @@ void check_publications_exist(Publisher& publisher, std::span<const std::string>
 std::map<TableName, PublishedTable> list_published_tables(
     Publisher& publisher, std::span<const std::string> publications);
 
+// Locks the table `name` for the rest of the publisher's transaction. Returns false if a command
+// after the transaction's snapshot has hidden rows from it, as a rewrite of the table does.
+bool lock_source_table(Publisher& publisher, const TableName& name, bool is_partitioned);
+
 // Throws 42P01 or 42809 unless `catalog` has a table of that name.
 const catalog::Table& require_target_table(const catalog::Catalog& catalog, const TableName& name);
 

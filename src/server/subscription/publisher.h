@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/clock.h"
@@ -12,8 +13,9 @@ struct pg_conn;  // NOLINT(readability-identifier-naming): libpq's PGconn.
 
 namespace walshift::server {
 
-// A libpq connection to a publisher, whose waits are interruptible and block no event loop. Every
-// failure throws 08006. Not thread-safe.
+// A libpq connection to a publisher, whose waits are interruptible and block no event loop. A
+// failure that can end by itself throws 08006, and any other keeps the publisher's SQLSTATE. Not
+// thread-safe.
 class Publisher {
  public:
   using Rows = std::vector<std::vector<std::string>>;  // NULL is an empty string.
@@ -21,17 +23,31 @@ class Publisher {
   // Throws 42601, without quoting `connection_string`, which can have a password.
   static void check_connection_string(const std::string& connection_string);
 
-  // Opens a replication connection, or with `sibling`, an ordinary one to the same server.
+  // Opens a replication connection, or with `sibling`, an ordinary one to the same server. Of
+  // several hosts, it selects the primary, unless the string has target_session_attrs.
   Publisher(const std::string& connection_string, const std::string& application_name,
             const Publisher* sibling = nullptr);
 
   int get_major_version() const;
+  bool is_walshift() const { return is_walshift_; }
+  bool is_standby() const { return is_standby_; }  // At the time of the connection.
 
   // Returns the rows of the last statement, or none if that has started a COPY or a stream. Each
   // has at least `column_count` values.
   Rows execute_query(const std::string& query, size_t column_count = 0);
 
-  std::string read_system_identifier() { return fetch_row("IDENTIFY_SYSTEM", 1)[0]; }
+  struct Timeline {
+    uint32_t id = 0;
+    Lsn start_lsn = kInvalidLsn;
+
+    bool operator==(const Timeline&) const = default;
+  };
+  struct Identity {
+    std::string system_identifier;
+    std::vector<Timeline> timelines;  // The ancestors in order, and then the current one.
+    Lsn end_lsn = kInvalidLsn;
+  };
+  Identity read_identity();
 
   struct Slot {
     Lsn consistent_lsn = kInvalidLsn;
@@ -45,6 +61,9 @@ class Publisher {
   std::optional<std::string_view> read_copy_data();
   std::optional<std::string_view> try_read_copy_data();
   bool is_copying() const { return is_copying_; }
+  // Returns the new warnings with SQLSTATE 55000, by which a stream reports a missing publication.
+  // They precede the last message.
+  std::vector<std::string> take_publication_warnings() { return std::exchange(*warnings_, {}); }
   void write_copy_data(std::string_view message);
   void wait_for_input(Duration timeout);
 
@@ -53,7 +72,12 @@ class Publisher {
   Rows read_results();
   void check_success(bool is_successful) const;
 
+  // libpq has its address.
+  std::unique_ptr<std::vector<std::string>> warnings_ =
+      std::make_unique<std::vector<std::string>>();
   std::shared_ptr<pg_conn> connection_;
+  bool is_walshift_ = false;
+  bool is_standby_ = false;
   std::unique_ptr<char, void (*)(void*)> copy_data_;
   bool is_copying_ = false;
 };

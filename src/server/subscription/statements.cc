@@ -6,6 +6,7 @@
 #include "server/session/session.h"
 #include "server/subscription/options.h"
 #include "server/subscription/published_tables.h"
+#include "server/subscription/publisher_history.h"
 #include "server/subscription/service.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/concurrent_index.h"
@@ -197,11 +198,14 @@ class SubscriptionStatement {
   }
 
   void create_slot_and_commit(Publisher& publisher) {
-    const std::string identifier = publisher.read_system_identifier();
+    SubscriptionProgress progress{.publications = subscription_.publications};
+    check_publisher_history(publisher, publisher.read_identity(), subscription_.slot_name, {},
+                            progress);
     const Publisher::Slot slot = publisher.create_slot(
         subscription_.slot_name, /*is_temporary=*/false, subscription_.is_option_on("failover"));
     try {
-      store_.write_progress(subscription_.oid, {slot.consistent_lsn, identifier});
+      progress.lsn = slot.consistent_lsn;
+      store_.write_progress(subscription_.oid, progress);
       transaction_.commit_and_restart();
     } catch (const Error& error) {
       if (!error.is_fatal()) {

@@ -46,9 +46,17 @@ struct Subscription {
 
 struct SubscriptionProgress {
   Lsn lsn = kInvalidLsn;  // The source transactions that end at or before it are applied.
-  std::string publisher_identifier;  // Of the WAL that `lsn` refers to.
+  // These identify the WAL that `lsn` and the tables' copy_lsn refer to.
+  std::string publisher_identifier;
+  uint32_t timeline_id = 0;
+  Lsn timeline_start_lsn = kInvalidLsn;
+  bool is_publisher_standby = false;
+  std::vector<std::string> publications;  // Those of the subscription that existed at `lsn`.
 
-  auto get_fields() { return std::tie(lsn, publisher_identifier); }
+  auto get_fields() {
+    return std::tie(lsn, publisher_identifier, timeline_id, timeline_start_lsn,
+                    is_publisher_standby, publications);
+  }
 };
 
 struct SubscribedTable {

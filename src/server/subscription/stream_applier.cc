@@ -28,13 +28,15 @@ constexpr Duration kRecoveryDuration = 5s;
 class StreamApplier {
  public:
   StreamApplier(const WorkerContext& context, Publisher& publisher,
-                const std::map<Oid, SubscribedTable>& tables, SubscriptionProgress progress)
+                const std::map<Oid, SubscribedTable>& tables, SubscriptionProgress progress,
+                Lsn current_lsn)
       : context_(context),
         session_(std::make_unique<WorkerSession>(context)),
         previous_session_(std::make_unique<WorkerSession>(context)),
         changes_(context, *session_, tables),
         progress_(std::move(progress)),
-        receiver_(publisher, context.monitor, progress_.lsn) {}
+        publication_guard_(context.subscription, progress_, current_lsn),
+        receiver_(publisher, publication_guard_, context.monitor, progress_.lsn) {}
 
   [[noreturn]] void run() {
     try {
@@ -68,6 +70,9 @@ class StreamApplier {
       }
       if (messages.empty()) {
         committer_.wait_for_threads();
+        if (!can_commit_batch) {
+          receiver_.check_stream();
+        }
       }
       const TimePoint now = get_monotonic_time();
       if (commit_lsn_ == kInvalidLsn &&
@@ -138,6 +143,7 @@ class StreamApplier {
     if (std::exchange(progress_.lsn, applied_lsn_) == applied_lsn_) {
       return session.get_transaction().rollback();  // No source transaction is complete.
     }
+    publication_guard_.update_progress(progress_);
     SubscriptionStore store = session.lock_store();
     store.write_progress(context_.subscription.oid, progress_);
     const auto commit_and_confirm = [this, &session, lsn = applied_lsn_] {
@@ -173,6 +179,7 @@ class StreamApplier {
   Lsn commit_lsn_ = kInvalidLsn;
   transaction::Savepoint savepoint_;
 
+  const PublicationGuard publication_guard_;
   StreamReceiver receiver_;
   ThreadGroup committer_;
 };
@@ -180,7 +187,8 @@ class StreamApplier {
 }  // namespace
 
 void apply_stream(const WorkerContext& context, Publisher& publisher,
-                  const std::map<Oid, SubscribedTable>& tables, SubscriptionProgress progress) {
+                  const std::map<Oid, SubscribedTable>& tables, SubscriptionProgress progress,
+                  Lsn current_lsn) {
   const Subscription& subscription = context.subscription;
   // A string in a replication command has no backslash escapes.
   publisher.execute_query(fmt::format(
@@ -188,7 +196,7 @@ void apply_stream(const WorkerContext& context, Publisher& publisher,
       subscription.slot_name, format_lsn(progress.lsn),
       absl::StrReplaceAll(format_identifiers(subscription.publications), {{"'", "''"}}),
       subscription.get_option("origin") == "none" ? ", origin 'none'" : ""));
-  StreamApplier(context, publisher, tables, std::move(progress)).run();
+  StreamApplier(context, publisher, tables, std::move(progress), current_lsn).run();
 }
 
 }  // namespace walshift::server

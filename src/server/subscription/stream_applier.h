@@ -6,9 +6,10 @@
 namespace walshift::server {
 
 // Streams the subscription's slot from `progress`, and applies it to `tables` until an error. Each
-// local commit has whole source transactions and the LSN at which the last one ends.
+// local commit has whole source transactions and the LSN at which the last one ends. The
+// publications exist at the publisher's `current_lsn`.
 [[noreturn]] void apply_stream(const WorkerContext& context, Publisher& publisher,
                                const std::map<Oid, SubscribedTable>& tables,
-                               SubscriptionProgress progress);
+                               SubscriptionProgress progress, Lsn current_lsn);
 
 }  // namespace walshift::server

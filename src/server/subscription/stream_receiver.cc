@@ -15,13 +15,14 @@ constexpr Duration kCoalescingDelay = 10ms;
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kFeedbackInterval = 500ms;
 constexpr Duration kReplyRequestDelay = 5s;
-constexpr Duration kReceiveTimeout = 60s;
+constexpr Duration kReceiveTimeout = 60s;  // Publisher limits wal_sender_timeout to this.
 
 }  // namespace
 
-StreamReceiver::StreamReceiver(Publisher& publisher, SubscriptionMonitor& monitor,
-                               Lsn confirmed_lsn)
+StreamReceiver::StreamReceiver(Publisher& publisher, const PublicationGuard& publication_guard,
+                               SubscriptionMonitor& monitor, Lsn confirmed_lsn)
     : publisher_(publisher),
+      publication_guard_(publication_guard),
       monitor_(monitor),
       confirmed_lsn_(confirmed_lsn),
       received_lsn_(confirmed_lsn),
@@ -44,11 +45,15 @@ void StreamReceiver::take_messages(std::string& messages, Duration timeout) {
   UniqueLock lock(mutex_);
   queue_changed_.wait_until(
       lock, [&]() REQUIRES(mutex_) { return !queue_.empty() || error_; }, make_deadline(timeout));
+  messages.swap(queue_);
+  queue_changed_.notify_all();
+}
+
+void StreamReceiver::check_stream() {
+  const LockGuard lock(mutex_);
   if (queue_.empty() && error_) {
     std::rethrow_exception(error_);
   }
-  messages.swap(queue_);
-  queue_changed_.notify_all();
 }
 
 void StreamReceiver::receive_messages() {
@@ -75,6 +80,9 @@ void StreamReceiver::read_available_messages() {
   WallTime send_time = 0;
   while (buffer_.size() < kMaxBufferSize) {
     const std::optional<std::string_view> message = publisher_.try_read_copy_data();
+    for (const std::string& warning : publisher_.take_publication_warnings()) {
+      publication_guard_.check_warning(warning, received_lsn_);
+    }
     if (!publisher_.is_copying()) {
       throw Error(sql_state::kConnectionFailure, "the publisher has ended the stream");
     }

@@ -6,6 +6,7 @@
 #include "common/mutex.h"
 #include "runtime/wait.h"
 #include "runtime/worker.h"
+#include "server/subscription/publication_guard.h"
 #include "server/subscription/publisher.h"
 #include "server/subscription/status.h"
 
@@ -19,11 +20,15 @@ inline constexpr char kKeepaliveMessage = 'k';
 // applier waits for a lock or a commit. The constructor's arguments must outlive it.
 class StreamReceiver {
  public:
-  StreamReceiver(Publisher& publisher, SubscriptionMonitor& monitor, Lsn confirmed_lsn);
+  StreamReceiver(Publisher& publisher, const PublicationGuard& publication_guard,
+                 SubscriptionMonitor& monitor, Lsn confirmed_lsn);
 
   // Replaces `messages` with those received since the last call, each as ByteWriter::write_string
-  // writes it. Waits up to `timeout` for one. Throws the stream's error after its last message.
+  // writes it. Waits up to `timeout` for one, or for an error.
   void take_messages(std::string& messages, Duration timeout);
+
+  // Throws the stream's error, once its last message is taken.
+  void check_stream();
 
   // Lets the publisher discard its WAL before `lsn`.
   void confirm_lsn(Lsn lsn) { confirmed_lsn_ = lsn; }
@@ -35,6 +40,7 @@ class StreamReceiver {
   void send_feedback_if_due();
 
   Publisher& publisher_;
+  const PublicationGuard& publication_guard_;
   SubscriptionMonitor& monitor_;
   std::atomic<Lsn> confirmed_lsn_;
 

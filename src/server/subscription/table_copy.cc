@@ -19,6 +19,8 @@ struct CopyJob {
   Oid table_oid = kInvalidOid;
   SourceTable source;
   std::string query;
+  bool is_partitioned = false;
+  bool is_skipped = false;  // The snapshot cannot read the table.
 };
 
 std::vector<CopyJob> plan_jobs(const Subscription& subscription, Publisher& publisher,
@@ -38,7 +40,8 @@ std::vector<CopyJob> plan_jobs(const Subscription& subscription, Publisher& publ
          {name, table.column_names},
          fmt::format("COPY (SELECT {} FROM {} {} WHERE ({})) TO STDOUT",
                      format_identifiers(table.column_names), table.is_partitioned ? "" : "ONLY",
-                     name.format_identifier(), fmt::join(table.row_filters, ") OR ("))});
+                     name.format_identifier(), fmt::join(table.row_filters, ") OR (")),
+         table.is_partitioned});
   }
   return jobs;
 }
@@ -76,7 +79,7 @@ uint64_t insert_rows(const WorkerContext& context, Publisher& publisher, const C
   return row_count;
 }
 
-void copy_table(const WorkerContext& context, Publisher& publisher, const CopyJob& job,
+void copy_table(const WorkerContext& context, Publisher& publisher, CopyJob& job,
                 Lsn snapshot_lsn) {
   const std::string name = job.source.name.format_identifier();
   try {
@@ -84,6 +87,10 @@ void copy_table(const WorkerContext& context, Publisher& publisher, const CopyJo
     session.begin_changes();
     if (lock_target_table(session.get_transaction(), job.source.name).oid != job.table_oid) {
       throw Error(sql_state::kSerializationFailure, "the table was concurrently replaced");
+    }
+    if (!lock_source_table(publisher, job.source.name, job.is_partitioned)) {
+      job.is_skipped = true;  // An error would cancel the other copies.
+      return;
     }
     const uint64_t row_count = insert_rows(context, publisher, job, session.get_sql_session());
     runtime::pause_at_injection_point("subscription_before_copy_commit");
@@ -129,7 +136,7 @@ void copy_tables(const WorkerContext& context, Publisher publisher,
                 "the publisher's snapshot at {} precedes applied LSN {}", format_lsn(snapshot_lsn),
                 format_lsn(applied_lsn));
   }
-  const std::vector<CopyJob> jobs = plan_jobs(subscription, connections.front(), tables);
+  std::vector<CopyJob> jobs = plan_jobs(subscription, connections.front(), tables);
 
   std::atomic<size_t> next_job_index = 0;
   ThreadGroup threads;
@@ -141,6 +148,11 @@ void copy_tables(const WorkerContext& context, Publisher publisher,
     });
   }
   threads.wait_for_threads();
+  if (const auto job = std::ranges::find_if(jobs, &CopyJob::is_skipped); job != jobs.end()) {
+    throw Error(sql_state::kSerializationFailure,
+                "the publisher has rewritten table {} after the snapshot at {}",
+                job->source.name.format_identifier(), format_lsn(snapshot_lsn));
+  }
 }
 
 }  // namespace walshift::server

@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "node/node.h"
+#include "server/subscription/publisher_history.h"
 #include "server/subscription/stream_applier.h"
 #include "server/subscription/table_copy.h"
 
@@ -17,7 +18,8 @@ constexpr Duration kMinConflictRetryDelay = 1s;
 constexpr Duration kMaxConflictRetryDelay = 5min;
 constexpr int kRetryDelayDivisor = 4;
 
-// True for failures of the publisher or the network, and for those that concurrency causes.
+// True for temporary failures of the publisher or the network, and for those that concurrency
+// causes.
 bool is_transient(const Error& error) {
   return error.get_state() == sql_state::kConnectionFailure || error.get_state().starts_with("40");
 }
@@ -31,39 +33,6 @@ std::string format_error(const Error& error) {
     }
   }
   return text;
-}
-
-// PostgreSQL silently starts at the slot's position if that is after the requested one. A slot of
-// Walshift also advances by itself over WAL without changes, so its position proves no gap.
-void check_slot_position(const Subscription& subscription, Publisher& publisher, Lsn applied_lsn) {
-  const Publisher::Rows rows = publisher.execute_query(
-      fmt::format(
-          "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '{}' AND "
-          "confirmed_flush_lsn > '{}' AND current_setting('logical_slot_scope', true) IS NULL",
-          subscription.slot_name, format_lsn(applied_lsn)),
-      1);
-  if (applied_lsn != kInvalidLsn && !rows.empty()) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "slot \"{}\" has advanced to {}, but the changes are applied only up to {}",
-                subscription.slot_name, rows[0][0], format_lsn(applied_lsn))
-        .with_hint("Empty the tables and create the subscription again.");
-  }
-}
-
-Publisher connect_to_publisher(const Subscription& subscription, SubscriptionProgress& progress) {
-  Publisher publisher(subscription.connection_string, subscription.name);
-  const std::string identifier = publisher.read_system_identifier();
-  if (!progress.publisher_identifier.empty() && progress.publisher_identifier != identifier) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "the publisher has system identifier {}, expected {}", identifier,
-                progress.publisher_identifier)
-        .with_hint("Another cluster needs a new subscription.");
-  }
-  progress.publisher_identifier = identifier;
-  // From version 18 on, a stream omits the changes of a missing publication without an error.
-  check_publications_exist(publisher, subscription.publications);
-  check_slot_position(subscription, publisher, progress.lsn);
-  return publisher;
 }
 
 // Returns after a copy. `is_copying` tells the caller which step has thrown.
@@ -85,10 +54,13 @@ void run_attempt(const WorkerContext& context, bool& is_copying) {
     }
   }
   is_copying = !new_tables.empty();
-  Publisher publisher = connect_to_publisher(subscription, progress);
+  Publisher publisher(subscription.connection_string, subscription.name);
+  const Publisher::Identity identity = publisher.read_identity();
+  check_publisher_history(publisher, identity, subscription.slot_name, tables, progress);
+  check_publications_exist(publisher, subscription.publications);
   context.monitor.update_status([](SubscriptionStatus& status) { status.is_running = true; });
   if (!is_copying) {
-    apply_stream(context, publisher, tables, std::move(progress));
+    apply_stream(context, publisher, tables, std::move(progress), identity.end_lsn);
   }
   // The LSNs of the copies refer to this publisher too.
   session.lock_store().write_progress(subscription.oid, progress);
@@ -143,7 +115,8 @@ void run_subscription_worker(const WorkerContext& context) {
         throw;
       }
       const Duration delay = record_failure(context, error, is_copying);
-      if (!is_transient(error) && context.subscription.is_option_on("disable_on_error")) {
+      if (dynamic_cast<const RewoundPublisherError*>(&error) != nullptr ||
+          (!is_transient(error) && context.subscription.is_option_on("disable_on_error"))) {
         disabling_error = format_error(error);
       } else {
         runtime::sleep_for(delay);
