@@ -21,6 +21,13 @@ These options were compared by reasoning; only the chosen ones were built.
 
 ## Mistakes
 
+- **A reservation revealed unconfirmed commits.** A sale of 120 from a stock of 100 reported `UPDATE 1` at once
+  while a delivery was unconfirmed. A wait in every such reservation would cost the hot row a commit per
+  statement. It now tests its bounds and read columns on the confirmed row too, and waits only if they fail there,
+  if the transaction has reserved the row before, or if the table has a `NOT VALID` check. That costs one read of
+  the store, which the measurements below do not include.
+- **A waiter kept waiting after its row was deleted or moved,** behind the inserter of a new row with that key. It
+  now shares the wait of the other row locks.
 - **A wrong guard.** The first version exempted all of a transaction's own decrements from the lowest value
   that its statement can see, instead of only that statement's. A guard could then be false at commit. Twelve
   seeds of the serial model and the oversell test passed; 3 of 76 seeds failed. Half of the schedules now

@@ -685,3 +685,12 @@ def test_session_advisory_lock_ends_with_discard_all_and_with_its_session(shared
         assert connection.execute("SELECT pg_try_advisory_xact_lock(8)").fetchone() == (True,)
         holder.execute("SELECT pg_advisory_lock(8)")
     connection.execute("SELECT pg_advisory_xact_lock(8)")
+
+
+@pytest.mark.parametrize("write", ["UPDATE t SET amount = amount + 1", "DELETE FROM t"])
+def test_write_in_with_follows_a_key_update_from_before_its_wait(runners, write):
+    # The later commits would discard the key update, unless the statement retains it.
+    compare_schedules(runners, "READ COMMITTED", [
+        [f"a: {INCREMENT}", f"b: WITH w AS ({write} RETURNING *) SELECT * FROM w ORDER BY id",
+         "c: UPDATE t SET id = 5 WHERE id = 2", "c: COMMIT", f"c: {INSERT}", "c: COMMIT",
+         "a: COMMIT", "b: COMMIT", f"a: {READ}"]])

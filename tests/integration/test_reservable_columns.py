@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from harness.system import wait_until
+from tests.integration.slot_support import hold_injection_point
 
 SCHEMA = """
     DROP TABLE IF EXISTS lines, stock;
@@ -362,3 +363,63 @@ def test_operator_finds_the_awaited_row(shared_node, begin):
         holder.execute("COMMIT")
         future.result()
     assert read_wait_seconds() > 0
+
+
+@pytest.mark.parametrize("removal", ["DELETE FROM stock", "UPDATE stock SET sku = 4"])
+@pytest.mark.parametrize("condition", ["sku = 2", "code = 'c2'"])
+def test_waiter_of_a_removed_row_does_not_wait_for_a_new_one(shared_node, begin, removal,
+                                                             condition):
+    remover, inserter, waiter = begin(), begin(should_wait=True), begin(should_wait=True)
+    waiter.execute("SET lock_timeout = '10s'")
+    remover.execute(f"{removal} WHERE sku = 2")
+    with (run_blocked(shared_node, inserter, "INSERT INTO stock VALUES (2, 'new', 100)"),
+          run_blocked(shared_node, waiter,
+                      f"UPDATE stock SET quantity = quantity - 2 WHERE {condition}") as update):
+        remover.execute("COMMIT")
+        is_followed = removal.startswith("UPDATE") and condition.startswith("code")
+        assert update.result().rowcount == int(is_followed)
+    assert fetch_value(inserter, "SELECT quantity FROM stock WHERE code = 'new'") == 100
+
+
+@contextlib.contextmanager
+def hold_commit(node, statement):
+    """Keeps the commit of `statement` unconfirmed, and yields an executor."""
+    node.execute("SELECT pg_current_xact_id()")
+    with ThreadPoolExecutor() as executor:
+        with hold_injection_point(node, "wal_before_sync") as wait_for_hits:
+            commit = executor.submit(node.execute, statement)
+            wait_for_hits()
+            yield executor
+        commit.result()
+
+
+RESTOCK = "UPDATE stock SET quantity = quantity + 100"
+# Makes the transaction depend on the commit, so that a later condition is not tested on a snapshot.
+SELL_OTHER = SELL.replace("sku = 1", "sku = 2")
+
+
+@pytest.mark.parametrize("unconfirmed_write, statements", [
+    (RESTOCK, [SELL_OTHER, SELL + " AND quantity >= 120"]),
+    (RESTOCK, [SELL.replace("2", "120")]),
+    (RESTOCK, [SELL.replace("2", "90")] * 2),
+    ("UPDATE stock SET note = 'new'", [SELL_OTHER, SELL + " AND note = 'new'"]),
+    ("UPDATE stock SET capacity = 2000", [SELL.replace("- 2", "+ 1500")]),
+])
+def test_reservation_that_needs_an_unconfirmed_commit_waits_for_it(shared_node, begin,
+                                                                   unconfirmed_write, statements):
+    session = begin()
+    with hold_commit(shared_node, unconfirmed_write) as executor:
+        for statement in statements[:-1]:
+            session.execute(statement)
+        update = executor.submit(session.execute, statements[-1])
+        with pytest.raises(TimeoutError):
+            update.result(timeout=0.2)
+    assert update.result().rowcount == 1
+
+
+def test_reservation_that_holds_on_the_confirmed_row_does_not_wait(shared_node, begin):
+    session = begin()
+    session.execute("SET statement_timeout = '30s'")
+    with hold_commit(shared_node, RESTOCK):
+        assert session.execute(SELL_OTHER).rowcount == 1
+        assert session.execute(SELL + " AND quantity >= 2 AND note = 'm'").rowcount == 1

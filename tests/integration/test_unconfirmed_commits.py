@@ -119,3 +119,13 @@ def test_update_does_not_combine_a_new_row_with_an_older_subquery(shared_node, s
     with hold_commit(shared_node, executor):
         assert session.execute("UPDATE items SET amount = (SELECT sum(amount) FROM items) "
                                "WHERE id = 3").statusmessage == "UPDATE 0"
+
+
+def test_generated_column_that_fails_on_the_confirmed_row_waits(shared_node, session, executor):
+    shared_node.execute("ALTER TABLE items ADD ratio int "
+                        "GENERATED ALWAYS AS (length(label) / (amount - 10)) STORED")
+    with hold_commit(shared_node, executor):
+        result = executor.submit(session.execute, "UPDATE items SET label = 'a' WHERE id = 1")
+        with pytest.raises(TimeoutError):
+            result.result(timeout=0.2)
+    assert result.result().statusmessage == "UPDATE 1"
