@@ -242,6 +242,7 @@ void prune_backups(const Path& parent_directory, size_t keep_count,
   for (const auto& [system_identifier, backups] : clusters) {
     const auto first_kept = std::prev(backups.end(), std::min(keep_count, backups.size()));
     verify_backup_files(first_kept->second);  // It replaces all that is removed.
+    node::check_recovery_files(first_kept->second);
     for (const auto& [position, directory] : std::ranges::subrange(backups.begin(), first_kept)) {
       fs::remove(get_manifest_path(directory));  // An interruption must not leave a damaged backup.
       fs::remove_all(directory);

@@ -15,7 +15,6 @@
 #include "replication/vote_file.h"
 #include "slot/command.h"
 #include "wal/segment.h"
-#include "wal/verifier.h"
 
 namespace walshift::cli {
 namespace {
@@ -23,6 +22,26 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxUnflushedSize = uint64_t{32} << 20;
+
+// Visits the WAL of a backup, and returns its end. Starts at the checkpoint if earlier records are
+// damaged, because no recovery needs those.
+Lsn scan_backup_wal(const Path& backup_directory,
+                    const std::function<void(const wal::Record&)>& visit) {
+  const Path directory = node::get_wal_directory(backup_directory);
+  const std::vector<Lsn> segment_lsns = wal::Segment::list_segments(directory);
+  const auto scan_from = [&](Lsn lsn, const std::function<void(const wal::Record&)>& visit_record) {
+    for (auto segment = segment_lsns.begin(); segment != segment_lsns.end(); ++segment) {
+      if (*segment <= lsn && (segment + 1 == segment_lsns.end() || lsn < segment[1])) {
+        lsn = wal::Segment(directory, *segment, File::Mode::kRead).scan_records(visit_record, lsn);
+      }
+    }
+    return lsn;
+  };
+  const Lsn redo_lsn = node::read_control(backup_directory).value().checkpoint.redo_lsn;
+  const Lsn oldest_lsn = segment_lsns.at(0);
+  const bool is_intact = scan_from(oldest_lsn, [](const wal::Record&) {}) >= redo_lsn;
+  return scan_from(is_intact ? oldest_lsn : redo_lsn, visit);
+}
 
 // The archived WAL from the end of a backup to the target.
 class WalContinuation {
@@ -62,8 +81,8 @@ class WalContinuation {
     if (!source.archive_directories.empty()) {
       reader_.emplace(source.archive_directories, end);
     }
-    wal::scan_log(node::get_wal_directory(source.backup_directory),
-                  [this](const wal::Record& record) { finder_.accept_record(record); });
+    scan_backup_wal(source.backup_directory,
+                    [this](const wal::Record& record) { finder_.accept_record(record); });
   }
 
   archive::TargetFinder finder_;
@@ -145,9 +164,7 @@ archive::LogEnd read_backup_end(const Path& backup_directory) {
   verify_backup_metadata(backup_directory);
   const Path wal_directory = node::get_wal_directory(backup_directory);
   archive::LogEnd end{node::read_control(backup_directory).value().system_identifier};
-  const wal::Segment last_segment(wal_directory, wal::Segment::list_segments(wal_directory).back(),
-                                  File::Mode::kRead);
-  end.position.lsn = last_segment.scan_records([&](const wal::Record& record) {
+  end.position.lsn = scan_backup_wal(backup_directory, [&](const wal::Record& record) {
     end.last_record_checksum = wal::compute_record_checksum(record);
   });
   end.position.term = wal::load_term_history(wal_directory).get_term_at(end.position.lsn);
@@ -157,6 +174,7 @@ archive::LogEnd read_backup_end(const Path& backup_directory) {
 void verify_backup(const RestoreSource& source) {
   WalContinuation continuation(source);
   verify_backup_files(source.backup_directory);
+  node::check_recovery_files(source.backup_directory);
   const std::string backup_end = continuation.describe_end();
   const std::string end = continuation.read_records([](std::string_view) {});
   fmt::print("OK: the backup is intact, and has every commit up to {}.\n", backup_end);
@@ -219,7 +237,7 @@ void seed_node(const RestoreSource& source, const Path& data_directory,
                 "the backup belongs to another cluster: it has system identifier {}, expected {}",
                 identifier, configuration.system_identifier);
   }
-  const File lock_file = node::lock_directory(directory);
+  const File lock_file = node::lock_directory(directory, node::LockHolder::kCommand);
   if (node.has_data()) {
     throw Error(sql_state::kDuplicateObject, "{} already has data", node.get_qualified_name())
         .with_hint(fmt::format("Move \"{}\" away first.", directory.native()));

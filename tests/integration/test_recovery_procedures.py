@@ -184,6 +184,28 @@ def test_down_leaves_an_offline_backup_running(node, tmp_path, process_faults, f
     assert backup.returncode == 0
 
 
+def test_down_leaves_a_seed_from_a_backup_running(start_cluster, tmp_path, process_faults,
+                                                  fault_environment):
+    cluster = start_cluster(3)
+    node = cluster.get_standbys()[0]
+    assert create_backup(cluster.get_primary(), tmp_path / "backup").returncode == 0
+    node.stop()
+    shutil.rmtree(node.directory)
+    node.directory.mkdir()
+    process_faults.sync_delay_ms = 10**9
+    with subprocess.Popen([cluster.binary, "backup", "seed", "--data-directory", cluster.directory,
+                           "--node", node.name, "--backup-directory", tmp_path / "backup"],
+                          env={**fault_environment, "WALSHIFT_TRACE_SYNCS": "1"},
+                          stderr=subprocess.PIPE, text=True) as seed:
+        try:
+            assert f"sync {node.directory}\n" in seed.stderr  # It has locked the directory.
+            node.stop()
+        finally:
+            process_faults.sync_delay_ms = 0
+        seed.communicate()
+    assert seed.returncode == 0
+
+
 def test_dropped_table_frees_its_space_after_a_restart(node):
     def get_store_size():
         return int(run_command("du", "--summarize", "--bytes", node.directory / "store",
