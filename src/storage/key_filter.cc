@@ -131,10 +131,15 @@ void KeyFilter::record_miss(std::string_view key) {
   if (++misses.count != misses.next_job_count) {
     return;
   }
-  job_prefixes_.push_back(prefix);
   if (!worker_) {
-    worker_.emplace("key-filter", [this] { run_jobs(); });
+    try {
+      worker_.emplace("key-filter", [this] { run_jobs(); });
+    } catch (const Error&) {
+      misses.next_job_count += kMissesPerIdleJob;  // The limit on threads is reached.
+      return;
+    }
   }
+  job_prefixes_.push_back(prefix);
   lock.unlock();
   worker_->unpark();
 }

@@ -246,6 +246,16 @@ def test_first_client_needs_no_new_thread(node, restart_with_faults):
     assert node.fetch_value("SELECT 1") == 1
 
 
+def test_reads_of_absent_keys_need_no_new_thread(node, restart_with_faults):
+    faults = restart_with_faults(node)
+    node.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    faults.thread_errno = errno.EAGAIN
+    with node.connect() as connection:
+        for key in range(400):
+            connection.execute("INSERT INTO items VALUES (%s)", [key * 7919 % 10007])
+    assert node.fetch_value("SELECT count(*) FROM items") == 400
+
+
 def test_node_survives_the_limit_on_threads(node, restart_with_faults, tmp_path):
     faults = restart_with_faults(node)
     node.execute("CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 1000) AS i")
