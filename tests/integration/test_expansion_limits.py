@@ -40,6 +40,9 @@ STATEMENTS = {
     "named window": nest_windows("count(*) OVER w + sum(1) OVER w", 17),
     "inserted row": f"CREATE TABLE wide ({repeat_text('c{} text', 100)});"
                     f"INSERT INTO wide SELECT {COPIES} FROM {SOURCE}",
+    "updated row": f"CREATE TABLE wide (note text, {repeat_text('c{} text', 100)});"
+                   "INSERT INTO wide VALUES (repeat('n', 9000));"
+                   f"UPDATE wide SET {repeat_text('c{} = x', 100)} FROM {SOURCE}",
     "returned row": f"CREATE TABLE narrow (x text); INSERT INTO narrow SELECT x FROM {SOURCE}"
                     f" RETURNING {COPIES}",
     "sorted row": f"SELECT {COPIES} FROM {SOURCE} ORDER BY length(x) OFFSET 1",
