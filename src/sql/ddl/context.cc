@@ -5,6 +5,7 @@
 #include "sql/ddl/column_options.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
+#include "sql/ddl/stored_sql.h"
 #include "sql/ddl/unicode_migration.h"
 #include "transaction/database.h"
 #include "types/identifier.h"
@@ -80,6 +81,7 @@ void Context::apply_change(const catalog::Change& change) {
   if (std::exchange(enables_unicode_rules_, false)) {
     enable_unicode_rules(get_transaction());
   }
+  check_stored_sql_version(change, *this);
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
     check_collations_storable(**table, get_transaction().get_database().get_cluster_version());
     check_reservable_columns(**table);

@@ -1,0 +1,90 @@
+#include "sql/ddl/stored_sql.h"
+
+#include <absl/algorithm/container.h>
+
+#include "sql/ddl/table_editor.h"
+#include "sql/parser/parser.h"
+#include "transaction/database.h"
+
+namespace walshift::sql::ddl {
+namespace {
+
+// The functions of an extension are absent, because CREATE EXTENSION needs that version.
+constexpr std::string_view kVersion4FunctionNames[] = {"acldefault",
+                                                       "ntile",
+                                                       "pg_available_extensions",
+                                                       "pg_blocking_pids",
+                                                       "pg_collation_is_visible",
+                                                       "pg_control_checkpoint",
+                                                       "pg_control_system",
+                                                       "pg_current_snapshot",
+                                                       "pg_get_sequence_data",
+                                                       "pg_is_wal_replay_paused",
+                                                       "pg_last_xact_replay_timestamp",
+                                                       "pg_log_standby_snapshot",
+                                                       "pg_ls_waldir",
+                                                       "pg_options_to_table",
+                                                       "pg_sequence_last_value",
+                                                       "pg_size_bytes",
+                                                       "pg_snapshot_xip",
+                                                       "pg_snapshot_xmax",
+                                                       "pg_snapshot_xmin",
+                                                       "pg_stat_get_activity",
+                                                       "pg_stat_get_progress_info",
+                                                       "pg_visible_in_snapshot",
+                                                       "sha224",
+                                                       "sha384",
+                                                       "to_regproc",
+                                                       "to_regprocedure",
+                                                       "txid_current_snapshot",
+                                                       "txid_snapshot_xip",
+                                                       "txid_snapshot_xmax",
+                                                       "txid_snapshot_xmin",
+                                                       "txid_visible_in_snapshot",
+                                                       "walshift_reset_cluster_setting",
+                                                       "walshift_set_cluster_setting"};
+constexpr std::string_view kVersion4TypeNames[] = {"pg_snapshot", "regprocedure", "tid"};
+
+void check_names(const Node& node, const Context& context) {
+  for (const Node& child : node) {
+    check_names(child, context);
+  }
+  const auto check_name = [&](std::string_view kind, const Node& name, const auto& new_names) {
+    const std::vector<std::string> parts = name.get_strings();
+    if ((parts.size() == 1 || parts.end()[-2] == "pg_catalog") &&
+        absl::c_linear_search(new_names, parts.back())) {
+      context.require_cluster_version_4(
+          fmt::format("a definition that uses the {} {}", kind, parts.back()));
+    }
+  };
+  if (node.has_type("FuncCall")) {
+    check_name("function", node["funcname"], kVersion4FunctionNames);
+  } else if (node.has_type("TypeCast")) {
+    check_name("type", node["typeName"]["names"], kVersion4TypeNames);
+  }
+}
+
+}  // namespace
+
+void check_stored_sql_version(const catalog::Change& change, const Context& context) {
+  if (context.get_transaction().get_database().get_cluster_version() >= kFormatVersion4) {
+    return;
+  }
+  if (const auto* original = std::get_if<catalog::TablePtr>(&change.object)) {
+    catalog::Table table = **original;
+    for (const std::string* expression : list_stored_expressions(table)) {
+      check_names(*parse_expression(*expression), context);
+    }
+    if (table.is_view()) {
+      check_names(*parse_sql(table.view_query).front().root, context);
+    }
+  } else if (const auto* publication = std::get_if<catalog::PublicationPtr>(&change.object)) {
+    for (const catalog::PublicationTable& entry : (*publication)->tables) {
+      if (!entry.row_filter.empty()) {
+        check_names(*parse_expression(entry.row_filter), context);
+      }
+    }
+  }
+}
+
+}  // namespace walshift::sql::ddl

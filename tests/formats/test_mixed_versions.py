@@ -1,0 +1,129 @@
+"""An upgraded primary writes nothing that a standby of the previous release cannot use."""
+
+import psycopg
+import pytest
+
+from harness.system import run_command, wait_until
+from tests.conftest import run_cluster
+from tests.integration.test_external_values import (CHANGES, CREATE_TABLE, create_slot,
+                                                    format_insert, read_digests, replay_slot)
+from tests.releases import get_release_binary
+
+SCHEMA = ("CREATE TABLE items (id int PRIMARY KEY, quantity int, label bytea);"
+          "CREATE PUBLICATION feed FOR TABLE items; CREATE ROLE clerk")
+VERSION_4_STATEMENTS = {
+    "reservable column": "ALTER TABLE items ALTER quantity SET (reservable)",
+    "generated column": "CREATE TABLE sums (a int, b int GENERATED ALWAYS AS (a + 1) STORED)",
+    "added generated column": "ALTER TABLE items ADD total int GENERATED ALWAYS AS (id) STORED",
+    "extension": "CREATE EXTENSION pgcrypto",
+    "default privileges": "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk",
+    "role setting": "ALTER ROLE clerk SET statement_timeout = '1min'",
+    "new publication": "CREATE PUBLICATION other WITH (publish_generated_columns = stored)",
+    "altered publication": "ALTER PUBLICATION feed SET (publish_generated_columns = stored)",
+    "cluster setting": "SELECT walshift_set_cluster_setting('max_slot_wal_keep_size', '50GB')",
+    "subscription": "CREATE SUBSCRIPTION source CONNECTION '{dsn}' PUBLICATION feed "
+                    "WITH (connect = false)",
+    "function in a default": "ALTER TABLE items ALTER label SET DEFAULT sha224('')",
+    "function in a check": "ALTER TABLE items ADD CHECK (id < pg_catalog.pg_size_bytes('1 GB'))",
+    "function in an index": "CREATE INDEX ON items (sha384(label))",
+    "function in a view": "CREATE VIEW tiles AS SELECT ntile(2) OVER (ORDER BY id) FROM items",
+    "function in a row filter":
+        "ALTER PUBLICATION feed SET TABLE items WHERE (sha224(id::text::bytea) > 'a')",
+    "type in a check": "ALTER TABLE items ADD CHECK ('(0,1)'::tid IS NOT NULL)",
+}
+# New syntax and new code paths whose records have the previous format.
+COMPATIBLE_STATEMENTS = [
+    "WITH added AS (INSERT INTO items VALUES (1, 1), (2, 2) RETURNING id) SELECT * FROM added",
+    "CREATE UNIQUE INDEX CONCURRENTLY quantities ON items (quantity)",
+    "ALTER TABLE items ADD UNIQUE USING INDEX quantities",
+    "ALTER TABLE items ALTER quantity RESET (reservable)",
+    "ALTER PUBLICATION feed SET (publish_generated_columns = none)",
+    "CREATE SCHEMA archive AUTHORIZATION clerk",
+    "ALTER ROLE clerk LOGIN",
+    "ANALYZE", "VACUUM ANALYZE wide", "CHECKPOINT"]
+
+
+def upgrade_node(node, binary):
+    node.cluster.binary = binary
+    node.restart()
+    node.cluster.wait_for_recovery()
+
+
+def start_upgrade(cluster, binary):
+    """Returns the upgraded primary."""
+    cluster.get_primary().execute(SCHEMA)
+    node = cluster.get_standbys()[0]
+    upgrade_node(node, binary)
+    cluster.switch_primary(node)
+    assert node.fetch_value("SELECT walshift_cluster_version()") == 3
+    return node
+
+
+def finish_upgrade(cluster):
+    cluster.restart_nodes()
+    for node in cluster.nodes:
+        wait_until(lambda: node.fetch_value("SELECT walshift_cluster_version()") == 4)
+    return cluster.get_primary()
+
+
+def format_statement(name, node):
+    return VERSION_4_STATEMENTS[name].format(dsn=node.dsn)
+
+
+@pytest.fixture(scope="module")
+def shared_primary(walshift_binary):
+    with run_cluster(get_release_binary("0.3.0"), 3, {}) as cluster:
+        yield start_upgrade(cluster, walshift_binary)
+
+
+@pytest.fixture
+def old_cluster():
+    with run_cluster(get_release_binary("0.3.0"), 3, {}) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("name", VERSION_4_STATEMENTS)
+def test_new_feature_is_refused(shared_primary, name):
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState,
+                       match="needs? cluster version 4") as refusal:
+        shared_primary.execute(format_statement(name, shared_primary))
+    assert "Upgrade all nodes" in refusal.value.diag.message_hint
+
+
+def test_new_features_work_after_the_upgrade(old_cluster, walshift_binary):
+    start_upgrade(old_cluster, walshift_binary)
+    primary = finish_upgrade(old_cluster)
+    for name in VERSION_4_STATEMENTS:
+        primary.execute(format_statement(name, primary))
+    primary.execute("INSERT INTO items VALUES (7, 1)")
+    old_cluster.wait_for_replay()
+    for node in old_cluster.nodes:
+        assert node.execute("SELECT total, length(label) FROM items") == [(7, 28)]
+
+
+def test_previous_release_replays_and_decodes_what_an_upgraded_primary_writes(
+        old_cluster, walshift_binary, tmp_path):
+    old_binary = old_cluster.binary
+    primary = start_upgrade(old_cluster, walshift_binary)
+    primary.restart({"wal_archive_directory": tmp_path})  # It would add commit times to the WAL.
+    old_cluster.wait_for_recovery()
+    old_cluster.switch_primary(primary)
+    primary.execute(f"{CREATE_TABLE}; {format_insert()}")
+    initial_rows = primary.execute("SELECT id, n, document, note, numbers::text FROM wide")
+    create_slot(primary)
+    for statement in CHANGES + COMPATIBLE_STATEMENTS:
+        primary.execute(statement)
+    digests = read_digests(primary)
+
+    def check_nodes():
+        old_cluster.wait_for_replay()
+        for node in old_cluster.nodes:
+            assert read_digests(node) == replay_slot(node, initial_rows) == digests
+            assert node.execute("SELECT id FROM items WHERE quantity = 2") == [(2,)]
+
+    check_nodes()
+    run_command(old_binary, "wal", "verify", primary.directory)
+    old_cluster.switch_primary(old_cluster.get_standbys()[0])
+    check_nodes()
+    finish_upgrade(old_cluster)
+    check_nodes()
