@@ -1,6 +1,7 @@
 """Archives the directory of a killed node, with the results that queries on it must return.
 
 usage: python3 -m tests.formats.generate_fixture BINARY ARCHIVE [--script FILE] [--upgrade BINARY]
+                                                 [--backup]
 """
 
 import argparse
@@ -9,7 +10,7 @@ import tarfile
 from pathlib import Path
 
 from harness.cluster import Cluster
-from harness.system import create_directory, reserve_ports, wait_until
+from harness.system import create_directory, reserve_ports, run_command, wait_until
 
 SETTINGS = {"transaction_spill_threshold": "64kB"}  # The bulk insert commits in chunks.
 SAMPLE_VALUES = {
@@ -94,6 +95,35 @@ QUERIES = [
     "'local_slot', NULL, NULL, 'proto_version', '1', 'publication_names', 'all_tables')",
 ]
 
+VERSION_4_STATEMENTS = [
+    "CREATE EXTENSION pgcrypto",
+    "ALTER ROLE consumer SET statement_timeout = '7min'",
+    "ALTER DEFAULT PRIVILEGES IN SCHEMA audit GRANT SELECT ON TABLES TO readers",
+    "SELECT walshift_set_cluster_setting('max_slot_wal_keep_size', '50GB')",
+    "CREATE TABLE audit.stock (id int PRIMARY KEY, quantity int CHECK (quantity >= 0), label text,"
+    " label_digest bytea GENERATED ALWAYS AS (digest(label, 'sha1')) STORED)",
+    "ALTER TABLE audit.stock ALTER quantity SET (reservable)",
+    "CREATE PUBLICATION stock FOR TABLE audit.stock WITH (publish_generated_columns = stored)",
+    "CREATE SUBSCRIPTION source CONNECTION 'host=/nonexistent' PUBLICATION feed"
+    " WITH (connect = false)",
+    "INSERT INTO audit.stock VALUES (1, 10, repeat('wide', 2000)), (2, 20, 'narrow')",
+    "UPDATE audit.stock SET quantity = quantity - 3 WHERE id = 1",
+    "UPDATE audit.stock SET label = label || '!' WHERE id = 1",
+    "ANALYZE audit.stock",
+]
+VERSION_4_QUERIES = [
+    "SELECT extname FROM pg_extension ORDER BY 1",
+    "SELECT rolconfig FROM pg_roles WHERE rolname = 'consumer'",
+    "SELECT defaclacl::text FROM pg_default_acl",
+    "SHOW max_slot_wal_keep_size",
+    "SELECT id, quantity, md5(label), encode(label_digest, 'hex') FROM audit.stock ORDER BY id",
+    "SELECT attname, attoptions, attgenerated FROM pg_attribute"
+    " WHERE attrelid = 'audit.stock'::regclass AND attnum > 0 ORDER BY attnum",
+    "SELECT pubname, pubgencols FROM pg_publication ORDER BY 1",
+    "SELECT subname, subenabled, subpublications FROM pg_subscription",
+    "SELECT reltuples FROM pg_class WHERE oid = 'audit.stock'::regclass",
+]
+
 
 def write_across_a_publication_change(node):
     """The record has the publications before and after it, and only the first row is published."""
@@ -103,7 +133,8 @@ def write_across_a_publication_change(node):
         connection.execute("INSERT INTO samples VALUES (5)")
 
 
-def generate_fixture(binary, archive_path, statements, queries, upgrade_binary=None):
+def generate_fixture(binary, archive_path, statements, queries, upgrade_binary=None,
+                     is_backup=False):
     with create_directory("walshift-fixture-") as directory, reserve_ports() as port:
         with Cluster(binary, directory, port, 1, SETTINGS) as cluster:
             [node] = cluster.nodes
@@ -111,6 +142,10 @@ def generate_fixture(binary, archive_path, statements, queries, upgrade_binary=N
                 for statement in statements:
                     connection.execute(statement)
             if statements is STATEMENTS:
+                if node.get_status().get("cluster_version", 1) >= 4:
+                    queries = queries + VERSION_4_QUERIES
+                    for statement in VERSION_4_STATEMENTS:
+                        node.execute(statement)
                 write_across_a_publication_change(node)
             if upgrade_binary:
                 node.stop()
@@ -119,10 +154,14 @@ def generate_fixture(binary, archive_path, statements, queries, upgrade_binary=N
                 wait_until(lambda: node.fetch_value("SELECT upper('ö') = 'Ö'"), "the migration")
             expected = {"system_identifier": node.get_status()["system_identifier"],
                         "results": {query: node.execute(query) for query in queries}}
+            data_directory = directory / "backup" if is_backup else node.directory
+            if is_backup:
+                run_command(binary, "backup", "create", "--dsn", node.dsn, "--output-directory",
+                            data_directory)
             node.kill()  # A clean stop would take another checkpoint.
         (directory / "expected.json").write_text(json.dumps(expected, indent=1))
         with tarfile.open(archive_path, "x:xz") as archive:
-            for path in node.directory, directory / "expected.json":
+            for path in data_directory, directory / "expected.json":
                 archive.add(path, path.name)
 
 
@@ -132,7 +171,9 @@ if __name__ == "__main__":
     parser.add_argument("archive", type=Path, help="a new .tar.xz file")
     parser.add_argument("--script", type=Path, help="other statements, one on each line")
     parser.add_argument("--upgrade", type=Path, help="a later release that then migrates the node")
+    parser.add_argument("--backup", action="store_true", help="archive a backup of the node")
     arguments = parser.parse_args()
     contents = ((arguments.script.read_text().splitlines(), []) if arguments.script
                 else (STATEMENTS, QUERIES))
-    generate_fixture(arguments.binary.resolve(), arguments.archive, *contents, arguments.upgrade)
+    generate_fixture(arguments.binary.resolve(), arguments.archive, *contents, arguments.upgrade,
+                     arguments.backup)

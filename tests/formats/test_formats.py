@@ -10,6 +10,7 @@ import psycopg
 import pytest
 
 from harness.system import run_command, wait_until
+from tests.integration.archive_support import restore_cluster
 
 FORMAT_VERSIONS = [1, 2, 3, 4]
 ARCHIVE_NAMES = [f"version_{version}.tar.xz" for version in FORMAT_VERSIONS]
@@ -65,7 +66,7 @@ def test_cluster_version_rises_to_the_newest(node, expected_results):
     version = node.get_status()["supported_version"]
     wait_until(lambda: node.fetch_value("SELECT walshift_cluster_version()") == version)
     node.restart()
-    assert node.get_status()["cluster_version"] == version
+    assert node.get_status()["cluster_version"] == version == FORMAT_VERSIONS[-1]
 
 
 def test_roles_constraints_sequences_and_slots_continue(node, expected_results):
@@ -82,6 +83,22 @@ def test_roles_constraints_sequences_and_slots_continue(node, expected_results):
     assert node.fetch_value("INSERT INTO parcels (code) VALUES ('new') RETURNING id") > last_id
     rows = node.execute("SELECT data FROM pg_logical_slot_get_changes('cluster_slot', NULL, NULL)")
     assert "code[text]:'new'" in rows[-2][0]
+
+
+@pytest.mark.parametrize("version", FORMAT_VERSIONS)
+def test_backup_is_restored_whole(walshift_binary, tmp_path, version):
+    shutil.unpack_archive(Path(__file__).with_name(f"backup_{version}.tar.xz"), tmp_path)
+    results = json.loads((tmp_path / "expected.json").read_text())["results"]
+    # A restore invalidates the slots, and a new cluster has its own settings.
+    results = {query: rows for query, rows in results.items()
+               if not re.search(r"_slots?\b|^SHOW ", query)}
+    run_command(walshift_binary, "backup", "verify", "--backup-directory", tmp_path / "backup")
+    with restore_cluster(walshift_binary, tmp_path / "backup", node_count=2) as cluster:
+        cluster.wait_for_recovery()
+        cluster.wait_for_replay()
+        for node in cluster.nodes:
+            check_results(node, results)
+            wait_until(lambda: node.get_status()["cluster_version"] == FORMAT_VERSIONS[-1])
 
 
 def compute_checksum(data, seed=0):

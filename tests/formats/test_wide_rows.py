@@ -1,4 +1,4 @@
-"""Archives of wide_rows.sql, whose large values are inline in format 1 and external in format 2."""
+"""Archives of wide_rows.sql, whose large values are external only from format 4."""
 
 import pytest
 
@@ -10,11 +10,11 @@ from tests.integration.test_external_values import (create_slot, measure_wal_siz
 UPDATE_ROW = "UPDATE wide SET n = n + 1 WHERE id = 1"
 
 
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", [1, 3, 4])
 @pytest.mark.parametrize("is_rich", [False, True], ids=["lean", "rich"])
 def test_stored_rows_are_whole_and_cheap_after_one_update(node, tmp_path, version, is_rich):
     restore_archive(f"wide_rows_{version}.tar.xz", node, tmp_path)
-    wait_until(lambda: node.fetch_value("SELECT walshift_cluster_version()") >= 2)
+    wait_until(lambda: node.fetch_value("SELECT walshift_cluster_version()") >= 4)
     assert replay_slot(node, []) == read_digests(node)
     if is_rich:
         node.execute(UPDATE_ROW)
