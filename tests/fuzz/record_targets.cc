@@ -1,5 +1,6 @@
 // WAL records, their payloads, and the messages of authenticated peers.
 
+#include "catalog/statistics.h"
 #include "consensus/messages.h"
 #include "replication/reseed.h"
 #include "slot/command.h"
@@ -7,6 +8,7 @@
 #include "tests/unit/catalog/sample_objects.h"
 #include "tests/unit/wal/record_support.h"
 #include "transaction/record/commit_record.h"
+#include "types/external_value.h"
 #include "types/row_codec.h"
 #include "wal/record.h"
 
@@ -24,7 +26,11 @@ void parse_entry(const transaction::Entry& entry) {
     transaction::decode_truncation(entry.value);
   } else if (entry.type == EntryType::kMessage) {
     transaction::decode_message(entry.value);
+  } else if (entry.type == EntryType::kWritePublications) {
+    ByteReader reader(transaction::decode_write_publications(entry.value).encoded_changes);
+    catalog::decode_changes(reader);
   } else {
+    types::list_fields(entry.value);
     std::string row;
     types::append_patched_row(row, entry.old_row, entry.value);
     types::Row values(4);
@@ -54,6 +60,9 @@ void parse_payload(const wal::Record& record) {
       break;
     case RecordType::kTime:
       wal::decode_time(record.payload);
+      break;
+    case RecordType::kStatistics:
+      catalog::decode_statistics(record.payload);
       break;
     case RecordType::kSlot:
       slot::describe_command(slot::decode_command(record.payload));
@@ -113,11 +122,21 @@ void add_record_targets(Targets& targets) {
   const std::string row = types::encode_row(
       std::array{Value::from_integer(-1), Value::from_array({Value::from_text("a"), Value()}),
                  Value::from_float(0.5)});
+  std::string wide_row;
+  types::append_reference_field(wide_row, 2, {.term = 1, .number = 2, .size = 3000});
+  const catalog::TableStatistics statistics{
+      .row_count = 9,
+      .columns = {{.number = 1,
+                   .type = types::kInt4,
+                   .common_values = {Value::from_integer(1)},
+                   .common_counts = {5},
+                   .histogram_bounds = {Value::from_integer(2), Value::from_integer(7)}}}};
   const consensus::Membership membership = consensus::make_initial_membership(
       {{1, "node1", "127.0.0.1:1"}, {2, "node2", "127.0.0.1:2", 1}});
   targets["wal_record"] = {
       parse_wal,
-      {make_rich_record(EntryType::kUpdate, row),
+      {make_rich_record(EntryType::kUpdate, row), make_rich_record(EntryType::kUpdate, wide_row),
+       static_cast<char>(RecordType::kStatistics) + catalog::encode_statistics(statistics),
        make_rich_record(EntryType::kTruncate, transaction::encode_truncation({{1, 2}})),
        make_rich_record(EntryType::kMessage, transaction::encode_message({true, "a", "b"})),
        make_catalog_record(catalog::make_orders_table()),

@@ -44,6 +44,8 @@ constexpr std::pair<Oid, std::string_view> kSampleValues[] = {
     {kInterval, "P1Y2M3DT4H5.5S"},
     {kUuid, "{a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}"},
     {kPgLsn, "16/B374D848"},
+    {kPgSnapshot, "10:20:10,14,15"},
+    {kTid, "(7,3)"},
     {kInt4Array, "[0:1]={1,NULL}"},
     {kTextArray, R"({a,"b \"c",NULL})"}};
 
