@@ -423,3 +423,8 @@ def test_reservation_that_holds_on_the_confirmed_row_does_not_wait(shared_node, 
     with hold_commit(shared_node, RESTOCK):
         assert session.execute(SELL_OTHER).rowcount == 1
         assert session.execute(SELL + " AND quantity >= 2 AND note = 'm'").rowcount == 1
+
+
+def test_oversized_index_key_fails_the_update_and_not_the_commit(begin):
+    assert capture_sqlstate(begin(), "UPDATE stock SET quantity = quantity - 2, "
+                                     "note = repeat('x', 70000) WHERE sku = 1") == "54000"

@@ -22,6 +22,25 @@ bool is_condition_satisfied(const LinearCondition& condition, const RowValues& v
   return sum >= condition.bound;
 }
 
+// The commit would reject such a key, but the error must come from the UPDATE.
+bool exceeds_key_size(const catalog::Table& table, const LockedRow& row,
+                      const ReservedUpdate& update) {
+  return std::ranges::any_of(table.indexes, [&](const catalog::Index& index) {
+    if (std::ranges::none_of(update.assignments, [&](const ColumnValue& assignment) {
+          return std::ranges::count(index.columns, table.columns[assignment.column_index].number) >
+                 0;
+        })) {
+      return false;
+    }
+    RowValues values = row.values;
+    for (const auto& [column_index, value] : update.assignments) {
+      values[column_index] = value;
+    }
+    return make_index_entry(table, index, values, row.key, /*evaluator=*/nullptr).key.size() >
+           kMaxKeySize;
+  });
+}
+
 }  // namespace
 
 // Returns nullopt in the cases that RowLocker handles: the row is absent, or the statement's row
@@ -85,6 +104,7 @@ RowReserver::Outcome RowReserver::try_reserve_row(const catalog::TablePtr& table
   const LockedRow newest = keys_.make_locked_row(*table, *stored);
   Escrow::Reservation reservation;
   if (!describe(newest.values, reservation.update) ||
+      exceeds_key_size(*table, newest, reservation.update) ||
       !write_state.try_charge_reservation(reservation.update, newest.encoded_row.size())) {
     return Outcome::kRefused;
   }
