@@ -220,7 +220,7 @@ class PollingConsumer(Consumer):
 
 
 def run_continuous_consumer(workload, node, name):
-    consumer = Consumer(workload, node, name)
+    consumer = workload.consumer_types[node % len(workload.consumer_types)](workload, node, name)
     if consumer.create_slot() != SUCCESS:
         raise Violation(f"the creation of slot {name} failed on node {node} before any fault")
     consumer.run_continuously()

@@ -13,6 +13,8 @@ from tests.fault.maintenance import print_write_gaps, run_operations
 from tests.fault.trial import check_history
 
 FIRST_LSN = "0/1000000"
+# The number of transactions in which a dataset runs each of its schema changes.
+DATASET_CYCLE_LENGTHS = {"schema_changes": 11, "wide_values": 32}
 
 
 def format_serve_command(binary, node):
@@ -20,7 +22,8 @@ def format_serve_command(binary, node):
 
 
 class Upgrade:
-    def __init__(self, cluster, new_binary):
+    def __init__(self, cluster, new_binary, is_extended):
+        self._is_extended = is_extended
         self._cluster = cluster
         self._old_binary, self._new_binary = cluster.binary, new_binary
         cluster.binary = new_binary
@@ -38,11 +41,13 @@ class Upgrade:
 
     def reseed_from_old_node(self):
         self._reseed_node(self._node, self._new_binary)
+        self._wait_for_dataset_cycles()
 
     def promote_upgraded_node(self):
         self._cluster.switch_primary(self._node)
-        if self._try_reservation() != (self._old_version >= 2):
+        if self._try_reservation() != (self._old_version >= 4):
             raise Violation(f"wrong support for reservable columns in version {self._old_version}")
+        self._wait_for_dataset_cycles()
 
     def reseed_from_new_node(self):
         """A seed comes from the standby with the lowest id."""
@@ -67,6 +72,7 @@ class Upgrade:
         if not self._try_reservation():
             raise Violation("reservable columns are refused after the upgrade")
         print_progress(f"The cluster version went from {self._old_version} to {new_version}.")
+        self._wait_for_dataset_cycles()
 
     def try_old_binary(self):
         [version] = self._get_cluster_versions()
@@ -78,6 +84,18 @@ class Upgrade:
     def kill_all_nodes(self):
         self._cluster.kill()
         self._cluster.start()
+
+    def _wait_for_dataset_cycles(self):
+        """Keeps the present releases until every kind of DDL and wide write has committed."""
+        def read_versions():
+            return dict(self._node.execute("SELECT dataset, version FROM dataset_versions"))
+
+        if self._is_extended:
+            self._cluster.wait_for_replay([self._node])
+            first_versions = read_versions()
+            for name, length in DATASET_CYCLE_LENGTHS.items():
+                wait_until(lambda: read_versions()[name] >= first_versions[name] + length,
+                           f"{length} transactions of the dataset {name}", 180)
 
     def _try_reservation(self):
         try:
@@ -134,7 +152,7 @@ class Upgrade:
 def run_upgrade(options):
     """Upgrades two nodes of an older cluster, rolls them back, and then upgrades all nodes."""
     with start_walshift(options.old_binary, {"max_wal_size": "32MB"}) as cluster:
-        upgrade = Upgrade(cluster, options.binary.resolve())
+        upgrade = Upgrade(cluster, options.binary.resolve(), options.extended)
         history, order_commits = run_operations(
             cluster, [node.dsn for node in cluster.nodes], options,
             {operation.__name__: operation for operation in upgrade.list_operations()})
