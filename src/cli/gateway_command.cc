@@ -26,7 +26,7 @@ class ReloadableTlsContext {
                        std::function<runtime::TlsContext()> load_context)
       : paths_(std::move(paths)), load_context_(std::move(load_context)) {
     if (!paths_.front().empty()) {
-      load_changed_files();
+      load_files(/*is_forced=*/true);
       loop_.spawn([this] { poll_files(); });
     }
   }
@@ -36,8 +36,12 @@ class ReloadableTlsContext {
     return context_;
   }
 
- private:
-  void load_changed_files() {
+  // Reads the files unless they are unchanged and not `is_forced`. Throws if one is invalid.
+  void load_files(bool is_forced) {
+    if (paths_.front().empty()) {
+      return;
+    }
+    const LockGuard load_guard(load_mutex_);
     std::string contents;
     for (const std::string& path : paths_) {
       // A pipe can be read only once, by load_context_.
@@ -45,7 +49,7 @@ class ReloadableTlsContext {
         contents += read_file(path);
       }
     }
-    if (contents != loaded_contents_) {
+    if (is_forced || contents != loaded_contents_) {
       auto context = std::make_shared<const runtime::TlsContext>(load_context_());
       loaded_contents_ = std::move(contents);
       const LockGuard guard(mutex_);
@@ -54,11 +58,12 @@ class ReloadableTlsContext {
     }
   }
 
+ private:
   [[noreturn]] void poll_files() {
     for (std::string logged_failure;;) {
       runtime::sleep_for(kTlsReloadInterval);
       try {
-        load_changed_files();
+        load_files(/*is_forced=*/false);
         logged_failure.clear();
       } catch (const Error& error) {
         if (std::exchange(logged_failure, error.what()) != error.what()) {
@@ -70,7 +75,8 @@ class ReloadableTlsContext {
 
   const std::vector<std::string> paths_;
   const std::function<runtime::TlsContext()> load_context_;
-  std::optional<std::string> loaded_contents_;
+  Mutex load_mutex_;
+  std::string loaded_contents_ GUARDED_BY(load_mutex_);
   mutable Mutex mutex_;
   std::shared_ptr<const runtime::TlsContext> context_ GUARDED_BY(mutex_);
   runtime::EventLoop loop_{"tls"};  // Its own thread, so that a slow disk delays no session.
@@ -155,7 +161,13 @@ void run_gateway(const GatewayArguments& arguments) {
   log_info("the gateway listens on {}", arguments.listen_address);
   int signal_number = 0;
   while ((signal_number = signals.wait_for_signal()) == SIGHUP) {
-    log_info("ignored SIGHUP: the certificates are reloaded whenever their files change");
+    try {
+      client_tls.load_files(/*is_forced=*/true);
+      link_tls.load_files(/*is_forced=*/true);
+      log_info("reloaded the certificates");
+    } catch (const Error& error) {
+      log_warning("the certificates were not reloaded: {}", error.what());
+    }
   }
   log_info("received signal {}; shutting down", signal_number);
 }
