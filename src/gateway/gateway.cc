@@ -26,6 +26,7 @@ Gateway::Gateway(GatewayOptions options)
   loop_.set_max_thread_count(options_.thread_count);
   router_.start();
   loop_.spawn([this] { accept_clients(); });
+  loop_.spawn([this] { client_monitor_.run(); });
 }
 
 void Gateway::accept_clients() {
@@ -33,6 +34,7 @@ void Gateway::accept_clients() {
     loop_.spawn(
         [this, socket = std::make_shared<runtime::Socket>(listener_.accept(loop_))]() mutable {
           protocol::Connection client(std::move(socket));
+          const runtime::PeerMonitor::Entry monitor_entry(client_monitor_, client.get_transport());
           try {
             serve_client(client);
           } catch (Error& error) {

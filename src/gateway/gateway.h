@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/relay.h"
+#include "runtime/peer_monitor.h"
 
 namespace walshift::gateway {
 
@@ -26,6 +27,7 @@ class Gateway {
   void serve_client(protocol::Connection& client);
 
   const GatewayOptions options_;
+  runtime::PeerMonitor client_monitor_;
   runtime::EventLoop loop_{"gateway"};
   Router router_{loop_, options_.router};
   RelayContext context_;

@@ -4,7 +4,7 @@
 
 #include "common/clock.h"
 #include "consensus/link_quality.h"
-#include "runtime/segment_counts.h"
+#include "runtime/tcp_info.h"
 
 namespace walshift::replication {
 

@@ -18,9 +18,16 @@ using Endpoint = boost::asio::ip::tcp::endpoint;
 using enum PolledDescriptor::Direction;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
-// With the kernel's defaults, an unreachable client keeps its session and locks for over two hours.
-constexpr int kKeepaliveIntervalSeconds = 15;
+
+// The kernel must probe a silent peer several times within kPeerTimeout. TCP_USER_TIMEOUT cannot
+// replace it, because that also ends a live peer whose window stays zero.
+constexpr Duration kPeerTimeout = 16s;
+constexpr int kKeepaliveIdleSeconds = 8;
+constexpr int kKeepaliveIntervalSeconds = 2;
 constexpr int kKeepaliveProbeCount = 7;
+// TCP_RTO_MAX_MS, from Linux 6.15. Without it, the probes of a zero window back off to 120 s.
+constexpr int kMaxRetransmissionTimeoutOption = 44;
+constexpr int kMaxRetransmissionTimeoutMilliseconds = 5000;
 
 // The kernel reports no event when its send queue becomes empty.
 constexpr Duration kMinOutputPollInterval = 100us;
@@ -42,7 +49,8 @@ constexpr Duration kMaxAcknowledgmentDelay = 250ms;
   throw std::move(error).mark_fatal();
 }
 
-// Fails only on a connection that is already reset, which the first read then reports.
+// Fails only for an option that the kernel lacks, or on a connection that is already reset, which
+// the first read then reports.
 void set_option(int descriptor, int level, int option, int value = 1) {
   ::setsockopt(descriptor, level, option, &value, sizeof(value));
 }
@@ -81,9 +89,11 @@ Socket::Socket(EventLoop& loop, int descriptor, Address peer_address)
       peer_address_(std::move(peer_address)) {
   set_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
   set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE);
-  set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, kKeepaliveProbeCount);
+  set_option(descriptor, IPPROTO_TCP, kMaxRetransmissionTimeoutOption,
+             kMaxRetransmissionTimeoutMilliseconds);
 }
 
 Socket::Socket(Socket&&) noexcept = default;
@@ -229,6 +239,10 @@ SegmentCounts Socket::get_segment_counts() const {
 bool Socket::is_closed_by_peer() const {
   pollfd request{.fd = descriptor_->get_number(), .events = POLLRDHUP};
   return ::poll(&request, 1, 0) > 0;
+}
+
+bool Socket::is_peer_lost() const {
+  return is_tcp_peer_lost(descriptor_->get_number(), kPeerTimeout);
 }
 
 void Socket::shut_down() { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }

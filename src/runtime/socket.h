@@ -8,7 +8,7 @@
 
 #include "runtime/address.h"
 #include "runtime/event_loop.h"
-#include "runtime/segment_counts.h"
+#include "runtime/tcp_info.h"
 #include "runtime/transport.h"
 
 namespace walshift::runtime {
@@ -35,6 +35,7 @@ class Socket final : public Transport {
   void wait_for_output(OutputState state) override;
   void set_output_timeout(Duration timeout) override;
   bool is_closed_by_peer() const override;
+  bool is_peer_lost() const override;
   void shut_down() override;
   const Address& get_peer_address() const override { return peer_address_; }
   SegmentCounts get_segment_counts() const;

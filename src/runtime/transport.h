@@ -55,6 +55,9 @@ class Transport {
   // Returns whether the peer has closed or reset the connection, without consuming input.
   virtual bool is_closed_by_peer() const = 0;
 
+  // Returns whether no peer will read further output. Any thread may call it.
+  virtual bool is_peer_lost() const { return is_closed_by_peer(); }
+
   // Ends both directions, which wakes the reader and the writer. Any thread may call it.
   virtual void shut_down() = 0;
 

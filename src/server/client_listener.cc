@@ -24,6 +24,7 @@ ClientListener::ClientListener(const ServerContext& server)
   // This starts the loop's first thread, which the first client may be unable to do.
   session_loop_.set_max_thread_count(get_max_worker_count(server.settings.get_snapshot()->values));
   accept_loop_.spawn([this] { accept_clients(); });
+  accept_loop_.spawn([this] { client_monitor_.run(); });
 }
 
 ClientListener::~ClientListener() {
@@ -61,7 +62,9 @@ void ClientListener::start_client(std::shared_ptr<runtime::Transport> transport,
     if (link) {
       static_cast<gateway::LinkStream&>(*transport).bind_to_current_task();
     }
-    serve_client(server_, std::move(transport), link.get(), handshakes_,
+    const std::shared_ptr client = std::move(transport);
+    const runtime::PeerMonitor::Entry monitor_entry(client_monitor_, *client);
+    serve_client(server_, client, link.get(), handshakes_,
                  std::bind_front(&ClientListener::start_client, this));
   });
 }

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "runtime/handshake_queue.h"
+#include "runtime/peer_monitor.h"
 #include "runtime/socket.h"
 
 namespace walshift::server {
@@ -24,6 +25,7 @@ class ClientListener {
   const ServerContext& server_;
   std::atomic<size_t> connection_count_ = 0;
   runtime::HandshakeQueue handshakes_;
+  runtime::PeerMonitor client_monitor_;
   runtime::EventLoop session_loop_{"session"};
   runtime::EventLoop accept_loop_{"accept"};
   std::optional<runtime::Listener> listener_;

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 
+#include "common/clock.h"
+
 namespace walshift::runtime {
 
 // The data segments that a TCP connection has sent.
@@ -11,5 +13,9 @@ struct SegmentCounts {
 };
 
 SegmentCounts read_segment_counts(int socket_descriptor);
+
+// Returns whether the connection has failed, the peer's machine has answered nothing for `timeout`,
+// or the peer has closed its side and there has been no data in either direction for `timeout`.
+bool is_tcp_peer_lost(int socket_descriptor, Duration timeout);
 
 }  // namespace walshift::runtime
