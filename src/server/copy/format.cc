@@ -270,8 +270,8 @@ bool CopyReader::read_line() {
       break;
     }
   }
-  if (options_.input_encoding) {
-    line_ = options_.input_encoding->convert_to_utf8(std::move(line_));
+  if (options_.encoding) {
+    line_ = options_.encoding->convert_to_utf8(std::move(line_));
     types::check_new_value_size(line_.size());
   }
   if (line_number_ == 1 && line_.starts_with(kByteOrderMark)) {

@@ -121,11 +121,11 @@ CopyOptions parse_copy_options(const sql::Node& statement,
     options.columns.push_back({name});
   }
   const std::string encoding = list.take_text("encoding", "UTF8");
-  options.input_encoding = InputEncoding::find_by_name(encoding);
-  if (!options.input_encoding) {
+  options.encoding = CopyEncoding::find_by_name(encoding);
+  if (!options.encoding) {
     parse_setting_value(resolve_setting("client_encoding"), encoding);
-  } else if (!is_input || options.format == CopyFormat::kBinary) {
-    throw_unsupported(fmt::format("encoding \"{}\" in COPY TO or the binary format", encoding));
+  } else if (options.format == CopyFormat::kBinary) {
+    throw_unsupported(fmt::format("encoding \"{}\" in the binary format", encoding));
   }
   if (const sql::Node* freeze = is_input ? list.take_argument("freeze") : nullptr) {
     read_boolean_option("freeze", *freeze);  // Rows have no xids, so all of them are frozen.

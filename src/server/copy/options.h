@@ -26,7 +26,7 @@ struct CopyOptions {
   char escape = '"';
   std::string null_text = "\\N";
   std::vector<CopyColumn> columns;
-  std::shared_ptr<InputEncoding> input_encoding;  // Null for UTF-8.
+  std::shared_ptr<CopyEncoding> encoding;  // Null for UTF-8.
 };
 
 // Validates the options of a CopyStmt node.

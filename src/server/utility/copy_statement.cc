@@ -185,13 +185,21 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
   }
 }
 
+void encode_line(std::string& output, size_t line_offset, const CopyOptions& options) {
+  if (options.encoding) {
+    options.encoding->convert_from_utf8(output, line_offset);
+  }
+}
+
 void write_copy_header(std::string& output, const CopyOptions& options) {
   const MessageWriter writer(output, BackendType::kCopyData);
+  const size_t line_offset = output.size();
   for (const CopyColumn& column : options.columns) {
     append_copy_field(output, column.name, options, false);
     output += options.delimiter;
   }
   output.back() = '\n';
+  encode_line(output, line_offset, options);
 }
 
 CopyOptions resolve_copy_options(const sql::Node& statement, const PreparedStatement& query) {
@@ -224,6 +232,7 @@ uint64_t copy_to_client(Session& session, PreparedStatement& query, const sql::N
       writer.write_bytes(std::exchange(binary_header, ""));
       return write_row_fields(writer, row, columns, formats, session.get_format_options());
     }
+    const size_t line_offset = output.size();
     for (size_t index = 0; index < columns.size(); ++index) {
       if (row[index].is_null()) {
         output += options.null_text;
@@ -236,6 +245,7 @@ uint64_t copy_to_client(Session& session, PreparedStatement& query, const sql::N
     }
     output.resize(output.size() - (columns.empty() ? 0 : 1));
     output += '\n';
+    encode_line(output, line_offset, options);
   };
   uint64_t row_count = 0;
   for (; cursor->fetch_row(); ++row_count) {
