@@ -9,6 +9,7 @@ from concurrent import futures
 
 import psycopg
 import pytest
+from test_session_resumption import start_proxied_gateway
 
 from harness.gateway import start_gateway
 from harness.system import run_command, wait_until
@@ -123,6 +124,22 @@ def test_session_with_a_token_of_the_old_secret_survives_a_crash(start_cluster):
             run_step(cluster, step)
         cluster.get_primary().kill()
         assert idle.execute("SELECT pg_is_in_recovery()").fetchone() == (False,)
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_primary_checks_which_password_a_login_on_a_standby_used(start_cluster, is_retired):
+    cluster = start_cluster(2)
+    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+    for step in "--prepare=password", "--activate":
+        run_step(cluster, step)
+    if is_retired:
+        cluster.run_command("rotate", "--finish")
+        primary.execute("SELECT pg_reload_conf()")
+    with contextlib.ExitStack() as stack:
+        _, gateway = start_proxied_gateway(stack, standby)
+        with (pytest.raises(psycopg.Error, match="password .* has changed") if is_retired
+              else contextlib.nullcontext(), gateway.connect(password=primary.password) as session):
+            assert session.execute("SELECT pg_is_in_recovery()").fetchone() == (False,)
 
 
 def test_logins_succeed_with_both_passwords_until_the_last_step(node):

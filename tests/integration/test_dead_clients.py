@@ -60,7 +60,8 @@ class Clients:
             self.endpoint = stack.enter_context(start_gateway(cluster))
 
     def open_sessions(self, row_names, slot_names=(), stream_names=()):
-        sessions = {name: RawSession(self.stack, self.endpoint) for name in (*row_names, *slot_names)}
+        sessions = {name: RawSession(self.stack, self.endpoint)
+                    for name in (*row_names, *slot_names)}
         if self.route == "relayed":
             self.cluster.switch_primary(self.cluster.get_standbys()[0])
         self.primary = self.cluster.get_primary()
@@ -142,10 +143,12 @@ def test_dead_gateway_releases_its_locks_and_slots(clients, signal_number):
     sessions["zero_window"].send_request(LARGE_QUERY)
     wait_for_zero_window(sessions["zero_window"])
     clients.endpoint.process.send_signal(signal_number)
-    clients.wait_for_release(time.monotonic())
-    clients.endpoint.kill()
-    clients.endpoint.start()
-    wait_until(clients.endpoint.is_healthy, "the new gateway")
+    try:
+        clients.wait_for_release(time.monotonic())
+    finally:  # start_gateway expects an orderly exit.
+        clients.endpoint.kill()
+        clients.endpoint.start()
+        wait_until(clients.endpoint.is_healthy, "the new gateway")
 
 
 def test_live_clients_keep_their_locks_and_slots(clients):
@@ -179,7 +182,7 @@ def test_live_clients_keep_their_locks_and_slots(clients):
         assert read_sql_states(sessions[name].read_response()) == []
     for name, session in readers.items():
         output = bytearray(slow_output if name == "reading_slowly" else b"")
-        while not output.endswith(b"Z\0\0\0\5T"):
+        while b"Z\0\0\0\5T" not in output[-1000:]:
             assert (data := session.stream.read1()), f"{name} was disconnected"
             output += data
         assert output.count(b"x" * 10000) == LARGE_ROW_COUNT

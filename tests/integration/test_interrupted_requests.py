@@ -213,3 +213,30 @@ def test_node_recovers_the_response_of_a_session_that_it_takes_back(start_cluste
         cluster.switch_primary(first_node)
         assert session.read_response() == expected
     assert first_node.fetch_value("SELECT count(*) FROM items") == 2
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_abort_of_the_primary_fails_statements_with_templates(start_cluster, stack, is_rotated):
+    cluster = start_cluster(3)
+    primary = cluster.get_primary()
+    primary.execute("CREATE TABLE items (id int)")
+    if is_rotated:  # The crash notice then needs a new signature.
+        for step in "--prepare=peer-secret", "--activate", "--finish":
+            cluster.run_command("rotate", step)
+            cluster.run_command("reload")
+        for standby in cluster.get_standbys():
+            standby.restart()
+            cluster.wait_for_recovery()
+        primary.execute("SELECT pg_sleep(2)")  # The primary prepares its notice each second.
+    proxy, gateway = start_proxied_gateway(stack, primary)
+    requests = [encode_query(INSERT), encode_query(f"{INSERT}; {INSERT}"),
+                encode_query(INSERT + ", (2)" * 100), encode_parse(INSERT) + SYNC]
+    sessions = [RawSession(stack, gateway) for _ in requests]
+    lost_input = bytearray()
+    proxy.rewrite_input = lambda data: lost_input.extend(data) or b""
+    for session, request_bytes in zip(sessions, requests):
+        session.send_request(request_bytes)
+        wait_until(lambda: request_bytes in lost_input, "the request")
+    abort_primary(primary)
+    assert list(map(read_outcome, sessions)) == [["40001", "I"]] * len(requests)
+    assert gateway.execute("TABLE items") == []

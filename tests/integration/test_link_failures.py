@@ -264,6 +264,29 @@ def test_cancel_request_applies_to_the_repeated_statement(shared_node, proxy, ga
     assert join_message_types(session.exchange_messages("TABLE items")) == b"TCZ"
 
 
+@pytest.mark.parametrize("request_bytes", [
+    encode_query(INSERT), encode_query(INSERT + ", (2)" * 100), encode_statement(INSERT) + SYNC],
+    ids=["one_row", "many_rows", "parse"])
+def test_cancel_request_applies_to_a_repeated_template(shared_node, proxy, gateway, stack,
+                                                       request_bytes):
+    session = RawSession(stack, gateway)
+    lost_input = bytearray()
+
+    def lose_requests(data):
+        if struct.pack("!i", 80877102) in data:
+            proxy.rewrite_input = lambda later_data: later_data
+            raise OSError("the link fails")
+        lost_input.extend(data)
+        return b""
+
+    proxy.rewrite_input = lose_requests
+    session.send_request(request_bytes)
+    wait_until(lambda: request_bytes in lost_input, "the request")
+    session.connection.cancel()
+    assert read_sql_states(session.read_response()) == ["57014"]
+    assert shared_node.execute("TABLE items") == []
+
+
 def test_canceled_begin_does_not_commit_its_pipeline(shared_node, proxy, gateway, stack):
     session = RawSession(stack, gateway)
 

@@ -5,7 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from relay_support import RawSession
 from slot_support import hold_injection_point
+from test_wire_protocol import SYNC, encode_message, encode_parse
 
 from harness.system import wait_until
 
@@ -112,12 +114,33 @@ def test_current_lsn_includes_what_a_standby_has_replayed(replicas):
 
 
 @pytest.mark.parametrize("query", ["TABLE revisions",
-                                   "UPDATE revisions SET number = number RETURNING number"])
+                                   "UPDATE revisions SET number = number RETURNING number",
+                                   "WITH a AS (DELETE FROM revisions RETURNING number) TABLE a",
+                                   "WITH a AS (DELETE FROM revisions) SELECT"])
 def test_rows_do_not_precede_the_revoke_of_their_transaction(replicas, query):
     replicas[0].execute("GRANT ALL ON revisions TO analyst")
     with apply_on_standby_first(replicas, "REVOKE ALL ON revisions FROM analyst") as reader:
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             reader.execute(f"SET ROLE analyst; {query}")
+
+
+def test_primary_without_a_lease_describes_no_old_columns(start_cluster):
+    cluster = start_cluster(3)
+    former_primary, standbys = cluster.get_primary(), cluster.get_standbys()
+    former_primary.execute("CREATE TABLE orders (id int, old_name int)")
+    with contextlib.ExitStack() as stack:
+        sessions = [RawSession(stack, former_primary) for _ in range(16)]
+        former_primary.pause()
+        primary = wait_until(lambda: next(
+            (node for node in standbys if not node.fetch_value("SELECT pg_is_in_recovery()")),
+            None))
+        primary.execute("ALTER TABLE orders RENAME old_name TO new_name")
+        for session in sessions:  # The literal makes it a template.
+            session.send_request(encode_parse("SELECT * FROM orders WHERE id = 1")
+                                 + encode_message("D", "S") + SYNC)
+        former_primary.resume()
+        for session in sessions:
+            assert "old_name" not in str(session.read_response())
 
 
 def test_primary_without_a_lease_reports_no_missing_table(start_cluster):

@@ -205,6 +205,9 @@ const std::vector<types::Type>& PreparedStatement::get_parameter_types() const {
 }
 
 std::optional<types::TimeZone> PreparedStatement::get_literal_zone() const {
+  if (template_source_) {
+    return template_source_->zone;  // Its plan has parameters instead.
+  }
   const sql::PlanPtr& plan = utility_query_ ? utility_query_->plan_ : plan_;
   return plan ? plan->get_literal_zone() : std::nullopt;
 }

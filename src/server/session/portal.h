@@ -66,7 +66,7 @@ class PreparedStatement {
   // Returns the text for pg_stat_activity, which omits anything that can be a password.
   std::string_view get_public_text() const;
   const std::vector<types::Type>& get_parameter_types() const;
-  // Returns the time zone in which the literals were read, if any of them depends on it.
+  // Returns the time zone in which the literals were read, if any of them can depend on it.
   std::optional<types::TimeZone> get_literal_zone() const;
 
   // Returns nullptr if the statement returns no rows.
