@@ -24,9 +24,9 @@ def fill_cluster(cluster):
     primary = cluster.get_primary()
     first_segment_name = min(primary.directory.glob("wal/*.wal")).name
     primary.execute("CREATE TABLE items (id int PRIMARY KEY, label text)")
-    for start in range(1, 5):  # Four overlapping table files cause a compaction.
+    for start in range(1, 9):  # Eight overlapping table files cause a compaction.
         primary.execute("INSERT INTO items SELECT i, repeat(md5(i::text), 32) "
-                        f"FROM generate_series({start}, {ROW_COUNT}, 4) AS i")
+                        f"FROM generate_series({start}, {ROW_COUNT}, 8) AS i")
         cluster.wait_for_replay()
         for node in cluster.nodes:
             node.execute("CHECKPOINT")
