@@ -256,6 +256,7 @@ struct PublishedActions {
 
   // Returns false unless `name` is "insert", "update", "delete" or "truncate".
   bool add_action(std::string_view name);
+  bool operator==(const PublishedActions&) const = default;
 };
 
 struct PublicationTable {

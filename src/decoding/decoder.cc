@@ -57,6 +57,7 @@ class Decoder::Implementation {
 
   const OutputPlugin& get_plugin() const { return *plugin_; }
   const StreamState& get_state() const { return state_; }
+  void check_start(Lsn start_lsn) const { plugin_->check_start(history_, start_lsn); }
 
   bool is_inside_transaction() const { return chunk_reader_ || remaining_entries_; }
 
@@ -209,15 +210,14 @@ class Decoder::Implementation {
     }
   }
 
-  // The snapshot of a slot lacks the rows of open transactions, so a consumer that copies a newly
-  // published table from it needs them from a stream, which can be that of an older slot.
+  // A slot that starts after the first write keeps the publications of the commit, because its
+  // consumer may have copied their tables from a snapshot that lacks this transaction.
   void select_publications(const transaction::WritePublications& publications) {
     if (state_.environment.slot_start_lsn > publications.write_lsn) {
       return;
     }
     uses_recorded_publications_ = true;
-    // Writers do not learn of the creation of a local slot.
-    if (publications.has_later_slot || !state_.environment.is_cluster_slot) {
+    if (publications.has_later_slot) {
       state_.commit_catalog = state_.catalog;
     }
     replace_publications(publications.encoded_changes);
@@ -326,7 +326,7 @@ class Decoder::Implementation {
   bool omits_changes_ = false;               // Of the current transaction.
 
   // A stream must not end inside a transaction, so a second decoder first evaluates the row
-  // filters and column lists.
+  // filters.
   DiscardingSink discarding_sink_;
   std::unique_ptr<Implementation> dry_run_;
 };
@@ -347,6 +347,8 @@ Decoder::Decoder(const catalog::History& history, std::string_view plugin_name,
           history, plugin_name, options, StreamState{sink, std::move(environment)})) {}
 
 Decoder::~Decoder() = default;
+
+void Decoder::check_start(Lsn start_lsn) const { implementation_->check_start(start_lsn); }
 
 void Decoder::decode_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kLeanTransaction) {

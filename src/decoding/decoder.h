@@ -51,6 +51,13 @@ class MessageSink {
 // Evaluates a publication's WHERE clause on a row that has one value per table column.
 using RowFilter = std::function<bool(const types::Row&)>;
 
+// A row filter has no result for a row, and would have none in any replay. It precedes all output
+// of the row's transaction, and quotes no value.
+class RowFilterError : public Error {
+ public:
+  explicit RowFilterError(Error error) : Error(std::move(error)) {}
+};
+
 // What decoding needs from the consumer's session.
 struct DecoderEnvironment {
   types::FormatOptions format_options;
@@ -88,6 +95,9 @@ class Decoder {
   Decoder(const catalog::History& history, std::string_view plugin_name,
           const PluginOptions& options, MessageSink& sink, DecoderEnvironment environment = {});
   ~Decoder();
+
+  // Throws if the options do not fit the catalog, for a stream that starts at `start_lsn`.
+  void check_start(Lsn start_lsn) const;
 
   // Emits the whole transaction of `record`, and ignores records that are not transactions. Pass
   // applied records, in log order. Throws XX000 for a lean transaction. After any exception the

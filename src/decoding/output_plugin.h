@@ -32,6 +32,7 @@ struct StreamState {
   bool is_local_only = false;  // Omits the changes that subscriptions have applied.
   catalog::CatalogPtr catalog;
   // If set, its publications apply to the current transaction in addition to those of `catalog`.
+  // Only for WritePublications::has_later_slot.
   catalog::CatalogPtr commit_catalog;
   transaction::CommitHeader commit;
   Lsn change_lsn = kInvalidLsn;  // Distinct for each change.
@@ -56,6 +57,9 @@ class OutputPlugin {
   virtual ~OutputPlugin() = default;
 
   virtual bool has_binary_output() const = 0;
+
+  // See Decoder::check_start.
+  virtual void check_start(const catalog::History& /*history*/, Lsn /*start_lsn*/) const {}
 
   // Discards what was derived from the previous `state.catalog`.
   virtual void invalidate_caches() = 0;

@@ -1,6 +1,5 @@
 // The messages of "Logical Replication Message Formats" in PostgreSQL's manual.
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 
@@ -96,18 +95,31 @@ class PgoutputPlugin final : public OutputPlugin {
 
   bool has_binary_output() const override { return true; }
 
+  void check_start(const catalog::History& history, Lsn start_lsn) const override {
+    const catalog::CatalogPtr catalog = history.get_catalog_at(kMaxLsn);
+    PublicationSet publications;
+    for (const std::string& name : settings_.publication_names) {
+      if (const catalog::Publication* publication = catalog->find_publication(name)) {
+        publications.add_publication(*publication);
+      } else if (history.get_catalog_at(start_lsn)->find_publication(name) == nullptr) {
+        throw Error(sql_state::kUndefinedObject, "publication \"{}\" does not exist", name)
+            .with_hint("Correct the option publication_names, or create the publication.");
+      }
+    }
+    publications.check_column_lists(*catalog);
+  }
+
   void invalidate_caches() override {
     tables_.clear();
-    publications_.clear();
-    commit_publications_.clear();
+    publications_ = {};
     for (const std::string& name : settings_.publication_names) {
       const catalog::Publication* commit_publication =
           state_.commit_catalog ? state_.commit_catalog->find_publication(name) : nullptr;
       if (commit_publication != nullptr) {
-        commit_publications_.push_back(commit_publication);
+        publications_.add_publication(*commit_publication);
       }
       if (const catalog::Publication* publication = state_.catalog->find_publication(name)) {
-        publications_.push_back(publication);
+        publications_.add_publication(*publication);
         missing_publications_.erase(name);
       } else if (commit_publication == nullptr && missing_publications_.insert(name).second) {
         // An error would make a slot that is older than its publication unusable.
@@ -118,48 +130,53 @@ class PgoutputPlugin final : public OutputPlugin {
                 .with_hint("Create the publication if it does not exist."));
       }
     }
-    can_filter_fail_ =
-        can_publications_fail(publications_) || can_publications_fail(commit_publications_);
-    erase_unpublished_descriptions();
+    erase_outdated_descriptions();
   }
 
   bool is_table_described(Oid table_oid) const override {
     const auto entry = tables_.find(table_oid);
-    return entry != tables_.end() && entry->second.is_relation_sent;
+    return entry != tables_.end() && entry->second.described_columns != nullptr;
   }
 
   bool can_filter_fail(bool changes_catalog) const override {
-    return can_filter_fail_ || changes_catalog;
+    return publications_.has_row_filter() || changes_catalog;
   }
 
   // Begin is deferred, so that a transaction without published changes is not sent.
   void begin_transaction() override { is_begin_sent_ = false; }
 
-  void write_row_change(const RowChange& unfiltered_change) override {
-    TableState& table_state = get_table_state(unfiltered_change.table);
-    const std::optional<RowChange> change = table_state.filter.filter_change(unfiltered_change);
-    if (!change || state_.is_dry_run) {
+  // An update that moves a row into or out of the published rows becomes an insert or a delete.
+  void write_row_change(const RowChange& change) override {
+    const catalog::Table& table = change.table;
+    TableState& table_state = get_table_state(table);
+    const ColumnSet* old_columns = table_state.filter.select_columns(change, change.old_row);
+    const ColumnSet* new_columns = table_state.filter.select_columns(change, change.new_row);
+    const ColumnSet* columns = new_columns != nullptr ? new_columns : old_columns;
+    if (columns == nullptr || state_.is_dry_run) {
       return;
     }
-    const catalog::Table& table = change->table;
-    if (change->old_row != nullptr && !table_state.filter.covers_identity()) {
+    if (old_columns != nullptr && !columns->covers_identity) {
       state_.is_output_reusable = false;
-      table_state.is_relation_sent &= std::exchange(table_state.has_full_identity, true);
+      if (!std::exchange(table_state.has_full_identity, true)) {
+        table_state.described_columns = nullptr;
+      }
     }
     send_begin_once();
-    send_relation_once(table, table_state);
-    output_ += "IUD"[static_cast<int>(change->kind)];
+    send_relation_once(table, table_state, *columns);
+    output_ += old_columns == nullptr ? 'I' : new_columns == nullptr ? 'D' : 'U';
     writer_.write_big_endian(table.oid);
-    if (change->old_row != nullptr && table_state.has_full_identity) {
-      output_ += 'O';
-      append_tuple(table_state.filter, *change->old_row);
-    } else if (change->has_old_identity()) {
-      output_ += 'K';
-      append_tuple(table_state.filter, *change->old_row, &table);
+    if (old_columns != nullptr &&
+        (table_state.has_full_identity || new_columns == nullptr || change.has_old_identity())) {
+      output_ += table_state.has_full_identity ? 'O' : 'K';
+      append_tuple(*columns, *change.old_row, [&](const catalog::Column* column) {
+        return (table_state.has_full_identity ||
+                table.is_replica_identity_column(column->number)) &&
+               (old_columns == columns || std::ranges::binary_search(old_columns->columns, column));
+      });
     }
-    if (change->new_row != nullptr) {
+    if (new_columns != nullptr) {
       output_ += 'N';
-      append_tuple(table_state.filter, *change->new_row);
+      append_tuple(*columns, *change.new_row, [](const catalog::Column*) { return true; });
     }
     send_output();
   }
@@ -168,10 +185,10 @@ class PgoutputPlugin final : public OutputPlugin {
     std::vector<Oid> published_oids;
     for (const Oid oid : truncation.table_oids) {
       const catalog::Table& table = *state_.catalog->find_table(oid);
-      if (TableState& table_state = get_table_state(table);
-          table_state.filter.publishes_truncation()) {
+      TableState& table_state = get_table_state(table);
+      if (const ColumnSet* columns = table_state.filter.select_truncation_columns()) {
         send_begin_once();
-        send_relation_once(table, table_state);
+        send_relation_once(table, table_state, *columns);
         published_oids.push_back(oid);
       }
     }
@@ -221,10 +238,19 @@ class PgoutputPlugin final : public OutputPlugin {
     PublicationFilter filter;
     // Also set for a row that has no other identity, because it changed before it was published.
     bool has_full_identity;
-    bool is_relation_sent = false;
+    const ColumnSet* described_columns = nullptr;  // Those of the client's Relation message.
+  };
+
+  // What a subscriber's copy of a table depends on.
+  struct Selection {
+    std::string table_name;
+    std::vector<PublicationRule> rules;
+
+    bool operator==(const Selection&) const = default;
   };
 
   struct Description {
+    Selection selection;
     // What a connector reloads at a Relation message, which does not contain it.
     std::vector<std::pair<bool, std::string>> nullability_and_defaults;
     std::vector<catalog::AttributeNumber> primary_key;
@@ -234,21 +260,17 @@ class PgoutputPlugin final : public OutputPlugin {
   };
 
   // A PostgreSQL subscriber caches that a table is synchronized until the next Relation message.
-  // Without one, it would apply the changes of a republished table that its new copy also has.
-  void erase_unpublished_descriptions() {
-    absl::flat_hash_set<Oid> listed_oids;
-    for (const catalog::Publication* publication : publications_) {
-      for (const catalog::PublicationTable& entry : publication->tables) {
-        listed_oids.insert(entry.table_oid);
-      }
-    }
+  // Without one, it would apply the changes that a new copy of the table also has. A selection can
+  // change and change back between two rows, so each catalog is compared.
+  void erase_outdated_descriptions() {
     absl::erase_if(sent_descriptions_, [&](const auto& entry) {
       const catalog::Table* table = state_.catalog->find_table(entry.first);
-      return !listed_oids.contains(entry.first) &&
-             std::ranges::none_of(publications_, [&](const catalog::Publication* publication) {
-               return table != nullptr && publication->includes_schema(table->schema_oid);
-             });
+      return table == nullptr || make_selection(*table) != entry.second.selection;
     });
+  }
+
+  Selection make_selection(const catalog::Table& table) const {
+    return {format_table_name(*state_.catalog, table), publications_.list_rules(table)};
   }
 
   TableState& get_table_state(const catalog::Table& table) {
@@ -256,10 +278,9 @@ class PgoutputPlugin final : public OutputPlugin {
     if (entry == tables_.end()) {
       entry = tables_
                   .emplace(table.oid,
-                           TableState{{table, publications_, state_},
+                           TableState{{table, publications_.list_rules(table), state_},
                                       table.replica_identity == catalog::ReplicaIdentity::kFull})
                   .first;
-      entry->second.filter.add_publications(commit_publications_);
     }
     return entry->second;
   }
@@ -275,8 +296,11 @@ class PgoutputPlugin final : public OutputPlugin {
     send_output();
   }
 
-  void send_relation_once(const catalog::Table& table, TableState& table_state) {
-    if (std::exchange(table_state.is_relation_sent, true)) {
+  void send_relation_once(const catalog::Table& table, TableState& table_state,
+                          const ColumnSet& column_set) {
+    // Otherwise another stream's last Relation message can have other columns.
+    state_.is_output_reusable &= table_state.filter.has_uniform_columns();
+    if (std::exchange(table_state.described_columns, &column_set) == &column_set) {
       std::vector<Oid>& oids = state_.dependencies.described_table_oids;
       if (oids.empty() || oids.back() != table.oid) {
         oids.push_back(table.oid);
@@ -290,20 +314,20 @@ class PgoutputPlugin final : public OutputPlugin {
     append_string(table.name);
     writer_.write_fixed(table_state.has_full_identity ? catalog::ReplicaIdentity::kFull
                                                       : table.replica_identity);
-    writer_.write_big_endian<uint16_t>(table_state.filter.get_columns().size());
-    for (const catalog::Column* column : table_state.filter.get_columns()) {
+    writer_.write_big_endian<uint16_t>(column_set.columns.size());
+    for (const catalog::Column* column : column_set.columns) {
       writer_.write_fixed(table_state.has_full_identity ||
                           table.is_replica_identity_column(column->number));
       append_string(column->name);
       writer_.write_big_endian(column->type.oid);
       writer_.write_big_endian(column->type.typmod);
     }
-    Description description;
+    Description description{make_selection(table)};
     if (table.primary_key) {
       description.primary_key = table.primary_key->columns;
     }
     std::string relation_message = std::exchange(output_, {});
-    for (const catalog::Column* column : table_state.filter.get_columns()) {
+    for (const catalog::Column* column : column_set.columns) {
       description.nullability_and_defaults.emplace_back(column->is_not_null,
                                                         column->default_expression);
       if (types::is_user_type(column->type.oid)) {
@@ -335,14 +359,12 @@ class PgoutputPlugin final : public OutputPlugin {
     output_ += '\0';
   }
 
-  // With `identity_table`, the columns outside its replica identity are written as NULL.
-  void append_tuple(const PublicationFilter& filter, const types::Row& row,
-                    const catalog::Table* identity_table = nullptr) {
-    writer_.write_big_endian<uint16_t>(filter.get_columns().size());
-    for (const catalog::Column* column : filter.get_columns()) {
+  // A column for which `is_sent` is false is written as NULL.
+  void append_tuple(const ColumnSet& column_set, const types::Row& row, const auto& is_sent) {
+    writer_.write_big_endian<uint16_t>(column_set.columns.size());
+    for (const catalog::Column* column : column_set.columns) {
       const types::Value& value = row[column->number - 1];
-      if (value.is_null() || (identity_table != nullptr &&
-                              !identity_table->is_replica_identity_column(column->number))) {
+      if (value.is_null() || !is_sent(column)) {
         output_ += 'n';
       } else {
         append_value(value, column->type.oid);
@@ -366,9 +388,7 @@ class PgoutputPlugin final : public OutputPlugin {
   const Settings settings_;
   ByteWriter writer_{output_};
   bool is_begin_sent_ = false;
-  bool can_filter_fail_ = false;
-  std::vector<const catalog::Publication*> publications_;
-  std::vector<const catalog::Publication*> commit_publications_;  // Of state_.commit_catalog.
+  PublicationSet publications_;  // Of state_.catalog and state_.commit_catalog.
   std::set<std::string> missing_publications_;
   absl::flat_hash_map<Oid, TableState> tables_;
   absl::flat_hash_map<Oid, Description> sent_descriptions_;

@@ -1,131 +1,147 @@
 #include "decoding/publication_filter.h"
 
 #include <algorithm>
-#include <set>
+
+#include "common/memory_budget.h"
+#include "types/external_value.h"
 
 namespace walshift::decoding {
 namespace {
 
-using Columns = std::vector<const catalog::Column*>;
-
-Columns list_published_columns(const catalog::Table& table,
-                               const catalog::Publication& publication) {
-  const catalog::PublicationTable* entry = publication.find_table(table.oid);
-  Columns columns;
-  for (const catalog::Column& column : table.columns) {
-    if (entry == nullptr || entry->columns.empty()
-            ? publication.includes_by_default(column)
-            : std::ranges::binary_search(entry->columns, column.number)) {
-      columns.push_back(&column);
-    }
-  }
-  return columns;
+// False for a lack of resources, a cancellation, and a fault of the node or its connections.
+bool is_caused_by_row(const Error& error) {
+  const std::string_view error_class = error.get_state().substr(0, 2);
+  return !error.is_fatal() && error_class != "08" && error_class != "53" && error_class != "55" &&
+         error_class != "57" && error_class != "58" && error_class != "XX";
 }
 
-// Data exceptions and program limits, which every replay of the row would raise again.
-bool is_permanent_error(const Error& error) {
-  const std::string_view state = error.get_state();
-  return !error.is_fatal() && (state.starts_with("22") || state.starts_with("54") ||
-                               state == sql_state::kFeatureNotSupported);
+// True if values other than those of `change` use next to none of the memory budget.
+bool is_memory_uncontended(const RowChange& change) {
+  size_t limit = get_memory_budget() / 16;
+  for (const types::Row* row : {change.old_row, change.new_row}) {
+    for (const types::Value& value : row != nullptr ? *row : std::span<const types::Value>()) {
+      limit += value.get_shared_size();
+    }
+  }
+  return types::get_large_value_memory() <= limit;
 }
 
 }  // namespace
 
-bool can_publications_fail(std::span<const catalog::Publication* const> publications) {
-  return std::ranges::any_of(publications, [](const catalog::Publication* publication) {
-    return std::ranges::any_of(publication->tables, [](const catalog::PublicationTable& entry) {
-      return !entry.row_filter.empty();
-    });
-  });
-}
-
 PublicationFilter::PublicationFilter(const catalog::Table& table,
-                                     std::span<const catalog::Publication* const> publications,
-                                     StreamState& state)
+                                     std::vector<PublicationRule> rules, const StreamState& state)
     : table_(&table), state_(&state) {
-  add_publications(publications);
+  for (PublicationRule& rule : rules) {
+    std::vector<const catalog::Column*> columns;
+    for (const catalog::Column& column : table.columns) {
+      if (!column.is_dropped && std::ranges::binary_search(rule.columns, column.number)) {
+        columns.push_back(&column);
+      }
+    }
+    rules_.push_back({std::move(rule), intern_columns(std::move(columns))});
+  }
 }
 
-void PublicationFilter::add_publications(
-    std::span<const catalog::Publication* const> publications) {
-  std::set<Columns> column_lists;
-  for (const catalog::Publication* publication : publications) {
-    if (!publication->includes_table(*table_)) {
-      continue;
+const ColumnSet* PublicationFilter::intern_columns(std::vector<const catalog::Column*> columns) {
+  const catalog::Index* index = table_->find_replica_identity_index();
+  const bool covers_identity =
+      index == nullptr ? table_->replica_identity == catalog::ReplicaIdentity::kFull
+                       : std::ranges::all_of(index->columns, [&](catalog::AttributeNumber number) {
+                           return std::ranges::binary_search(columns, &table_->get_column(number));
+                         });
+  return &*column_sets_.insert({std::move(columns), covers_identity}).first;
+}
+
+// `left` may be null.
+const ColumnSet* PublicationFilter::merge_columns(const ColumnSet* left, const ColumnSet* right) {
+  if (left == nullptr) {
+    return right;
+  }
+  std::vector<const catalog::Column*> columns;
+  std::ranges::set_union(left->columns, right->columns, std::back_inserter(columns));
+  return intern_columns(std::move(columns));
+}
+
+const ColumnSet* PublicationFilter::select_columns(const RowChange& change, const types::Row* row) {
+  if (row == nullptr) {
+    return nullptr;
+  }
+  const ColumnSet* selected = nullptr;
+  std::exception_ptr failure;
+  for (Rule& rule : rules_) {
+    try {
+      if (rule.column_set != selected && change.is_selected_by(rule.definition.actions) &&
+          (rule.definition.row_filter.empty() || select_row(rule, change, *row))) {
+        selected = merge_columns(selected, rule.column_set);
+      }
+    } catch (const RowFilterError&) {
+      failure = std::current_exception();
     }
-    const Columns previous_columns = std::exchange(columns_, {});
-    std::ranges::set_union(
-        previous_columns, *column_lists.insert(list_published_columns(*table_, *publication)).first,
-        std::back_inserter(columns_));
-    rules_.push_back({publication->actions});
-    if (const catalog::PublicationTable* entry = publication->find_table(table_->oid);
-        !publication->includes_schema(table_->schema_oid) && !entry->row_filter.empty()) {
-      try {
-        rules_.back().row_filter =
-            state_->environment.compile_row_filter(*state_->catalog, *table_, entry->row_filter);
-      } catch (const Error& error) {
-        report_filter_error(error);
+  }
+  if (selected == nullptr && failure) {
+    std::rethrow_exception(failure);
+  }
+  return selected;
+}
+
+const ColumnSet* PublicationFilter::select_truncation_columns() {
+  const ColumnSet* selected = nullptr;
+  for (const Rule& rule : rules_) {
+    if (rule.definition.actions.has_truncate) {
+      selected = merge_columns(selected, rule.column_set);
+    }
+  }
+  return selected;
+}
+
+bool PublicationFilter::evaluate_filter(Rule& rule, const types::Row& row) const {
+  try {
+    if (!rule.row_filter) {
+      rule.row_filter = state_->environment.compile_row_filter(*state_->catalog, *table_,
+                                                               rule.definition.row_filter);
+    }
+    return rule.row_filter(row);
+  } catch (const Error& error) {
+    if (is_caused_by_row(error)) {
+      throw_filter_error(rule, error.get_state());
+    }
+    throw;
+  }
+}
+
+// A lack of memory is permanent if it recurs while the filter has the budget to itself.
+bool PublicationFilter::select_row(Rule& rule, const RowChange& change,
+                                   const types::Row& row) const {
+  for (bool is_retry = false;; is_retry = true) {
+    try {
+      return evaluate_filter(rule, row);
+    } catch (const Error& error) {
+      if (error.get_state() != sql_state::kOutOfMemory || !is_memory_uncontended(change)) {
+        throw;
+      }
+    }
+    if (is_retry) {
+      throw_filter_error(rule, sql_state::kOutOfMemory);
+    }
+    // Loading an external value competes with other consumers, so its 53200 is transient.
+    for (const catalog::AttributeNumber number : rule.definition.row_filter_columns) {
+      if (row[number - 1].is_external()) {
+        row[number - 1].get_external().load_contents();
       }
     }
   }
-  if (column_lists.size() > 1) {
-    state_->report_warning(Error(sql_state::kWarning,
-                                 "publications have different column lists for table \"{}\"",
-                                 format_table_name())
-                               .with_detail("Each column that one of them lists is sent."));
-  }
-  const catalog::Index* index = table_->find_replica_identity_index();
-  covers_identity_ =
-      index == nullptr ? table_->replica_identity == catalog::ReplicaIdentity::kFull
-                       : std::ranges::all_of(index->columns, [&](catalog::AttributeNumber number) {
-                           return std::ranges::count(columns_, &table_->get_column(number)) > 0;
-                         });
 }
 
-std::string PublicationFilter::format_table_name() const {
-  return state_->catalog->find_schema(table_->schema_oid)->name + "." + table_->name;
-}
-
-void PublicationFilter::report_filter_error(const Error& error) {
-  if (!is_permanent_error(error)) {
-    throw Error(error);
-  }
-  if (!std::exchange(has_reported_error_, true)) {
-    state_->report_warning(Error(sql_state::kWarning, "a row filter of table \"{}\" failed: {}",
-                                 format_table_name(), error.get_message())
-                               .with_detail("Each row for which it fails is sent."));
-  }
-}
-
-bool PublicationFilter::publishes_truncation() const {
-  return std::ranges::any_of(rules_, [](const Rule& rule) { return rule.actions.has_truncate; });
-}
-
-std::optional<RowChange> PublicationFilter::filter_change(RowChange change) {
-  const auto is_selected = [this](const RowFilter& row_filter, const types::Row& row) {
-    try {
-      return !row_filter || row_filter(row);
-    } catch (const Error& error) {
-      report_filter_error(error);
-      return true;
-    }
-  };
-  const auto is_published = [&](const types::Row* row) {
-    return row != nullptr && std::ranges::any_of(rules_, [&](const Rule& rule) {
-             return change.is_selected_by(rule.actions) && is_selected(rule.row_filter, *row);
-           });
-  };
-  const bool is_old_published = is_published(change.old_row);
-  const bool is_new_published = is_published(change.new_row);
-  if (!is_old_published) {
-    change.kind = ChangeKind::kInsert;
-    change.old_row = nullptr;
-  }
-  if (!is_new_published) {
-    change.kind = ChangeKind::kDelete;
-    change.new_row = nullptr;
-  }
-  return is_new_published || is_old_published ? std::optional(change) : std::nullopt;
+// The text of the cause can quote a value that the consumer must not see.
+void PublicationFilter::throw_filter_error(const Rule& rule, SqlState cause) const {
+  throw RowFilterError(
+      Error(
+          sql_state::kObjectNotInPrerequisiteState,
+          R"(the row filter of publication "{}" for table "{}" failed with SQLSTATE {} at LSN {})",
+          rule.definition.publication_name, format_table_name(*state_->catalog, *table_), cause,
+          format_lsn(state_->change_lsn))
+          .with_hint("Correct the filter, drop the slot, create it again and reload the consumer "
+                     "from a new snapshot."));
 }
 
 }  // namespace walshift::decoding

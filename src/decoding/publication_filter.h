@@ -1,52 +1,56 @@
 #pragma once
 
-#include <optional>
-#include <span>
+#include <set>
 #include <vector>
 
 #include "decoding/output_plugin.h"
+#include "decoding/publication_set.h"
 
 namespace walshift::decoding {
 
-// What a set of publications publishes of one table: the union of their actions, rows and
-// columns. A slot must stay decodable, so a row for which a row filter has no value is published.
-// `table` and `state` must outlive it.
+// The columns of a table that are sent for a row.
+struct ColumnSet {
+  std::vector<const catalog::Column*> columns;  // In table order.
+  bool covers_identity = false;  // The table has a replica identity, and `columns` include it.
+
+  auto operator<=>(const ColumnSet&) const = default;
+};
+
+// Applies the rules of one table to its changes. A row has only the columns of the rules that
+// select it. `table` and `state` must outlive the filter, which owns the column sets that it
+// returns.
 class PublicationFilter {
  public:
-  PublicationFilter(const catalog::Table& table,
-                    std::span<const catalog::Publication* const> publications, StreamState& state);
+  PublicationFilter(const catalog::Table& table, std::vector<PublicationRule> rules,
+                    const StreamState& state);
 
-  // Also publishes what `publications` do.
-  void add_publications(std::span<const catalog::Publication* const> publications);
+  // True if all rows have the same columns.
+  bool has_uniform_columns() const { return column_sets_.size() <= 1; }
 
-  const std::vector<const catalog::Column*>& get_columns() const { return columns_; }
-  bool publishes_truncation() const;
+  // Returns null if `row`, the old or new row of `change`, is null or not published. Throws
+  // RowFilterError if no rule selects the row and the filter of one fails.
+  const ColumnSet* select_columns(const RowChange& change, const types::Row* row);
 
-  // True if the table has a replica identity, and the columns include it.
-  bool covers_identity() const { return covers_identity_; }
-
-  // Returns the change to send, if any. An update that moves a row into or out of the filtered set
-  // becomes an insert or a delete.
-  std::optional<RowChange> filter_change(RowChange change);
+  // Returns null if no rule publishes a truncation.
+  const ColumnSet* select_truncation_columns();
 
  private:
   struct Rule {
-    catalog::PublishedActions actions;
-    RowFilter row_filter;  // Empty matches all rows.
+    PublicationRule definition;
+    const ColumnSet* column_set;
+    RowFilter row_filter;  // Compiled at its first use.
   };
 
-  void report_filter_error(const Error& error);
-  std::string format_table_name() const;
+  const ColumnSet* intern_columns(std::vector<const catalog::Column*> columns);
+  const ColumnSet* merge_columns(const ColumnSet* left, const ColumnSet* right);
+  bool evaluate_filter(Rule& rule, const types::Row& row) const;
+  bool select_row(Rule& rule, const RowChange& change, const types::Row& row) const;
+  [[noreturn]] void throw_filter_error(const Rule& rule, SqlState cause) const;
 
   const catalog::Table* table_;
-  StreamState* state_;
-  bool has_reported_error_ = false;
+  const StreamState* state_;
   std::vector<Rule> rules_;
-  std::vector<const catalog::Column*> columns_;
-  bool covers_identity_ = false;
+  std::set<ColumnSet> column_sets_;
 };
-
-// True if a PublicationFilter of `publications` could throw, for lack of a resource.
-bool can_publications_fail(std::span<const catalog::Publication* const> publications);
 
 }  // namespace walshift::decoding

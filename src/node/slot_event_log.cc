@@ -22,6 +22,8 @@ std::string_view describe_invalidation(slot::Invalidation invalidation) {
       return "an operator accepted a possible loss of committed WAL";
     case slot::Invalidation::kStateCorrupted:
       return "the file local_slots was corrupt or missing";
+    case slot::Invalidation::kRowFilterFailed:
+      return "the row filter of a publication raised an error for a row";
     case slot::Invalidation::kNone:
       break;
   }

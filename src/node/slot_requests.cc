@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "common/corruption.h"
+#include "common/log.h"
 #include "node/slot_service.h"
 #include "runtime/transport.h"
 #include "transaction/database.h"
@@ -22,7 +23,11 @@ constexpr Duration kQuorumProbeInterval = 1s;
 // How long the login of a replication connection waits for the node to catch up. The refusal must
 // arrive within the 10 s for which the command-line tools try to connect.
 constexpr Duration kLoginTimeout = 8s;
-constexpr Duration kSnapshotAnnouncementTimeout = 5s;
+constexpr Duration kLocalSnapshotTimeout = 5s;
+
+// Each poll for the open writers that a snapshot waits for is a WAL record.
+constexpr Duration kMinWriterPollInterval = 10ms;
+constexpr Duration kMaxWriterPollInterval = 1s;
 
 // How long a session waits for a release, which takes effect later if there is no quorum now.
 constexpr Duration kReleaseTimeout = 5s;
@@ -42,6 +47,12 @@ Error make_unknown_outcome_error(std::string_view name, std::string cause) {
       .with_detail(std::move(cause))
       .with_hint("Reconnect and query pg_replication_slots.")
       .mark_fatal();
+}
+
+void check_client_connection(const runtime::Transport& client) {
+  if (client.is_closed_by_peer()) {
+    throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
+  }
 }
 
 [[noreturn]] void redirect_consumer(std::string_view slot_name, bool is_replication,
@@ -263,9 +274,7 @@ void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if
     }
     runtime::pause_at_injection_point("drop_after_wait");
     creation_limit_lsn = result.slot.create_record_lsn + 1;
-    if (client.is_closed_by_peer()) {
-      throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
-    }
+    check_client_connection(client);
   }
 }
 
@@ -342,26 +351,82 @@ bool SlotService::wait_for_primary(TimePoint deadline) {
       ->wait_for_completion(deadline);
 }
 
-void SlotService::announce_local_snapshot(const std::string& name) {
-  const replication::Leadership leadership = replicator_.get_status().leadership;
-  if (leadership.is_primary) {
-    database_.announce_slot_creation(leadership.term);
-    return;
+FormatVersion SlotService::get_cluster_version() const {
+  const LockGuard lock(mutex_);
+  return state_machine_.get_cluster_version();
+}
+
+// Returns kMaxLsn without a valid slot of that plugin, the only one that reads publications.
+Lsn SlotService::find_oldest_pgoutput_start() const {
+  Lsn lsn = kMaxLsn;
+  for (const slot::Slot& slot : list_applied_slots()) {
+    if (slot.is_valid() && slot.plugin == "pgoutput") {
+      lsn = std::min(lsn, std::max(slot.start_lsn, kInvalidLsn + 1));
+    }
   }
-  slot::check_slot_name_length(name);
-  const bool is_required = std::ranges::any_of(list_applied_slots(), [](const slot::Slot& slot) {
-    return slot.scope == Scope::kCluster && slot.is_valid() && slot.plugin == "pgoutput";
-  });
+  return lsn;
+}
+
+bool SlotService::prepare_snapshot(Scope scope, const std::string& name,
+                                   const runtime::Transport& client) {
+  slot::validate_slot_name(name);
+  const bool can_wait = get_cluster_version() >= kFormatVersion4;
+  // Afterwards, the primary answers only once it has applied each change that the client has seen.
+  if (replicator_.has_lease()) {
+    wait_for_current_state();
+    const Term term = replicator_.get_status().leadership.term;
+    const LockGuard lock(mutex_);
+    announce_slot_creation_unlocked(term);
+  } else if (scope == Scope::kLocal) {
+    synchronize_local_snapshot(name);
+  } else if (can_wait) {
+    synchronize_slots();
+  }
+  if (can_wait) {
+    wait_for_outdated_writers(name, client);
+  }
+  return can_wait;
+}
+
+void SlotService::synchronize_local_snapshot(const std::string& name) {
+  const bool is_required = find_oldest_pgoutput_start() != kMaxLsn;
   // Otherwise a local slot needs no quorum, and its creation continues after a timeout.
-  if ((is_required || has_primary(leadership)) &&
+  if ((is_required || has_primary(replicator_.get_status().leadership)) &&
       !submit_command(Scope::kCluster, {.operation = Operation::kSync, .name = name})
-           ->wait_for_completion(make_deadline(kSnapshotAnnouncementTimeout)) &&
+           ->wait_for_completion(make_deadline(kLocalSnapshotTimeout)) &&
       is_required) {
     throw Error(sql_state::kSerializationFailure,
                 "cannot take a snapshot for replication slot \"{}\": no primary has responded",
                 name)
-        .with_detail("A cluster slot's stream could lack rows that this snapshot lacks too.")
+        .with_detail("Another slot's stream could lack rows that this snapshot lacks too.")
         .with_hint("Retry, or create the slot with NOEXPORT_SNAPSHOT.");
+  }
+}
+
+// A slot that starts after a writer's first write uses the publications of the commit, so only
+// later writers matter. A poll, unlike a deferred command, does not delay the node's other
+// commands.
+void SlotService::wait_for_outdated_writers(const std::string& name,
+                                            const runtime::Transport& client) {
+  Lsn limit_lsn = kMaxLsn;  // Writers that begin after the first answer have every relevant change.
+  for (Duration interval = kMinWriterPollInterval;;
+       interval = std::min(2 * interval, kMaxWriterPollInterval)) {
+    const Lsn minimum_lsn = find_oldest_pgoutput_start();
+    if (minimum_lsn == kMaxLsn || execute_command(Scope::kCluster, {.operation = Operation::kSync,
+                                                                    .restart_lsn = minimum_lsn})
+                                          .slot.restart_lsn >= limit_lsn) {
+      return;
+    }
+    if (limit_lsn == kMaxLsn) {
+      limit_lsn = database_.get_applied_watermark().get_lsn();
+      log_info(
+          "the snapshot of slot \"{}\" waits for transactions that wrote before a publication "
+          "changed",
+          name);
+    }
+    runtime::pause_at_injection_point("snapshot_waits_for_writers");
+    runtime::sleep_for(interval);
+    check_client_connection(client);
   }
 }
 
@@ -576,13 +641,21 @@ void SlotService::Acquisition::report_read_error(const Error& error) {
       (error.get_state() == sql_state::kDataCorrupted && has_checksum_failure() &&
        service_.replicator_.get_status().peers.empty());
   if (is_unreadable) {
-    service_.commit_command(slot_.scope, {.operation = Operation::kInvalidate,
-                                          .session = session_,
-                                          .name = slot_.name,
-                                          .restart_lsn = slot_.restart_lsn + 1,
-                                          .invalidation = slot::Invalidation::kWalRemoved});
-    checked_version_ = 0;
+    try_invalidate(slot::Invalidation::kWalRemoved, slot_.restart_lsn);
   }
+}
+
+bool SlotService::Acquisition::try_invalidate(slot::Invalidation invalidation, Lsn lsn) {
+  if (!is_defined(invalidation, service_.get_cluster_version())) {
+    return false;
+  }
+  service_.commit_command(slot_.scope, {.operation = Operation::kInvalidate,
+                                        .session = session_,
+                                        .name = slot_.name,
+                                        .restart_lsn = lsn + 1,
+                                        .invalidation = invalidation});
+  checked_version_ = 0;
+  return true;
 }
 
 void SlotService::Acquisition::set_position(Lsn restart_lsn, Lsn confirmed_lsn, bool is_caught_up) {

@@ -510,7 +510,7 @@ void SlotService::save_local_slots() {
 
 std::optional<Lsn> SlotService::append_status_record(Term term, bool is_on) {
   if (is_on) {
-    database_.announce_slot_creation(term);  // The requested slots start at this record.
+    announce_slot_creation_unlocked(term);  // The requested slots start at this record.
   } else {
     event_log_.start_switch_timer();
   }
@@ -518,12 +518,22 @@ std::optional<Lsn> SlotService::append_status_record(Term term, bool is_on) {
 }
 
 std::optional<Lsn> SlotService::append_slot_record(Term term, std::string_view payload) {
-  if (const slot::Command command = slot::decode_command(payload);
-      command.operation == slot::Operation::kCreate ||
-      (command.operation == slot::Operation::kSync && !command.name.empty())) {
-    database_.announce_slot_creation(term);
+  slot::Command command = slot::decode_command(payload);
+  const bool is_sync = command.operation == slot::Operation::kSync;
+  std::string answered_payload;
+  if (is_sync && command.restart_lsn != kInvalidLsn) {
+    command.restart_lsn = database_.find_outdated_write(term, command.restart_lsn);
+    payload = answered_payload = encode_command(command, state_machine_.get_cluster_version());
+  } else if (command.operation == slot::Operation::kCreate || (is_sync && !command.name.empty())) {
+    announce_slot_creation_unlocked(term);
   }
   return get_end_lsn(wal_.append(wal::RecordType::kSlot, payload, term));
+}
+
+void SlotService::announce_slot_creation_unlocked(Term term) {
+  if (state_machine_.get_cluster_version() < kFormatVersion4) {
+    database_.announce_slot_creation(term);
+  }
 }
 
 void SlotService::set_log_logical_info(bool is_set) {

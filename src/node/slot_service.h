@@ -132,6 +132,10 @@ class SlotService final : private slot::Environment {
     // Throws a fatal 57P03 if this node is about to copy that WAL from a standby.
     void report_read_error(const Error& error);
 
+    // Invalidates the slot unless its restart_lsn has passed `lsn`. Returns false if the cluster
+    // version cannot store `invalidation`.
+    bool try_invalidate(slot::Invalidation invalidation, Lsn lsn);
+
     // Sets the positions of the next advance. `restart_lsn` is a record boundary. For
     // `is_caught_up`, see slot::Command.
     void set_position(Lsn restart_lsn, Lsn confirmed_lsn, bool is_caught_up);
@@ -259,8 +263,15 @@ class SlotService final : private slot::Environment {
   // `slot`. Returns false if that session no longer uses the slot.
   bool signal_active_session(int32_t process_id, const slot::Slot& slot, slot::Operation signal);
 
-  // Tells the primary's open writers that the local slot `name` will have a snapshot without them.
-  void announce_local_snapshot(const std::string& name);
+  // Call it before the creation of the slot `name` if its snapshot is used. A consumer may copy a
+  // newly published table from that snapshot and continue on an older pgoutput slot, which omits
+  // the rows that were written before the table was published. So this waits for their writers.
+  // Returns false if the cluster version does not permit that; the older slots then send the rows.
+  bool prepare_snapshot(slot::Scope scope, const std::string& name,
+                        const runtime::Transport& client);
+
+  // Returns the version of the applied slot records.
+  FormatVersion get_cluster_version() const;
 
   // Waits until this node has applied every slot change that was committed before the call.
   void synchronize_slots();
@@ -277,7 +288,8 @@ class SlotService final : private slot::Environment {
   struct PendingResult;
 
   std::optional<Lsn> append_status_record(Term term, bool is_on) override REQUIRES(mutex_);
-  std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override;
+  std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override
+      REQUIRES(mutex_);
   void set_log_logical_info(bool is_set) override REQUIRES(mutex_);
   void set_barrier(bool is_set) override;
   bool is_barrier_complete() override;
@@ -300,6 +312,10 @@ class SlotService final : private slot::Environment {
   bool wait_for_release(const slot::Result& result, bool is_unlimited);
   bool wait_for_primary(TimePoint deadline);
   void wait_for_remote_creations(TimePoint deadline);
+  Lsn find_oldest_pgoutput_start() const;
+  void synchronize_local_snapshot(const std::string& name);
+  void wait_for_outdated_writers(const std::string& name, const runtime::Transport& client);
+  void announce_slot_creation_unlocked(Term term) REQUIRES(mutex_);
   void run_maintenance();
   void apply_slot_record_unlocked(const wal::Record& record) REQUIRES(mutex_);
   slot::Limits compute_limits(const DiskSpace& space);

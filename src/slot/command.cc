@@ -22,6 +22,8 @@ std::string_view get_prevention_hint(Invalidation invalidation) {
       return " To prevent this, raise max_slot_wal_keep_size or add disk space.";
     case Invalidation::kIdleTimeout:
       return " To prevent this, raise idle_replication_slot_timeout.";
+    case Invalidation::kRowFilterFailed:
+      return " First correct the row filter that the server log names.";
     default:
       return "";
   }

@@ -33,10 +33,12 @@ constexpr bool is_defined(Operation operation, FormatVersion version) {
 struct Command {
   Operation operation = Operation::kSync;
   SessionId session;
-  std::string name;  // kSync: a local slot that is about to take a snapshot, if any.
+  std::string name;  // kSync before version 4: a local slot that is about to take a snapshot.
   std::string plugin;
   std::string source_name;
   bool is_temporary = false;
+  // kSync: if set, the primary logs PublicationEvents::find_outdated_write of it instead, which
+  // becomes the restart_lsn of the result.
   Lsn restart_lsn = kInvalidLsn;
   Lsn confirmed_lsn = kInvalidLsn;
   Invalidation invalidation = Invalidation::kNone;

@@ -23,6 +23,8 @@ std::string_view get_invalidation_name(Invalidation invalidation) {
       return "history_lost";
     case Invalidation::kStateCorrupted:
       return "state_corrupted";
+    case Invalidation::kRowFilterFailed:
+      return "row_filter_failed";
     case Invalidation::kNone:
       break;
   }

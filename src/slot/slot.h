@@ -30,11 +30,15 @@ enum class Invalidation : uint8_t {
   kRestored,
   kHistoryLost,
   kStateCorrupted,
+  kRowFilterFailed,
 };
 
 constexpr bool is_defined(Scope scope, FormatVersion) { return scope <= Scope::kLocal; }
 constexpr bool is_defined(State state, FormatVersion) { return state <= State::kReady; }
 constexpr bool is_defined(Invalidation invalidation, FormatVersion version) {
+  if (version >= kFormatVersion4) {
+    return invalidation <= Invalidation::kRowFilterFailed;
+  }
   return invalidation <=
          (version == kFormatVersion1 ? Invalidation::kRestored : Invalidation::kStateCorrupted);
 }

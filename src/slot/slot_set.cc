@@ -97,7 +97,7 @@ Result SlotSet::apply_command(const Command& command, SlotPosition position) {
       invalidate_slots(Invalidation::kRestored, position.lsn);
       return {};
     case Operation::kSync:
-      return {};
+      return {.slot = {.restart_lsn = command.restart_lsn}};
     default:
       return update_slot(command, position);
   }

@@ -155,6 +155,11 @@ void Database::announce_slot_creation(Term term) {
   }
 }
 
+Lsn Database::find_outdated_write(Term term, Lsn minimum_lsn) const {
+  const std::shared_ptr<PrimaryState> state = find_primary_state(term);
+  return state ? state->get_publication_events().find_outdated_write(minimum_lsn) : kMaxLsn;
+}
+
 SnapshotPtr Database::get_snapshot() const {
   const LockGuard guard(mutex_);
   return snapshot_;

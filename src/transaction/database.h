@@ -85,8 +85,9 @@ class Database {
   SpillDirectory& get_spill_directory() { return spill_directory_; }
   SpillCompactor& get_spill_compactor() { return *spill_compactor_; }
 
-  // The primary of `term` calls this before it appends the record that creates a slot.
+  // For the primary of `term`; see PublicationEvents.
   void announce_slot_creation(Term term);
+  Lsn find_outdated_write(Term term, Lsn minimum_lsn) const;
 
   // The end of the quorum-committed WAL.
   Lsn get_commit_lsn() const {

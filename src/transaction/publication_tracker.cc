@@ -19,25 +19,43 @@ std::string encode_publications(const catalog::Catalog& catalog, FormatVersion v
 
 }  // namespace
 
-// As in PostgreSQL, the newest publications apply at every isolation level.
-void PublicationTracker::track_publications() {
-  const Database& database = context_.get_database();
-  const uint64_t id = database.get_publications_id();
-  if (id == state_.last_id) {
-    return;
+void PublicationTracker::reset() {
+  if (state_.first_id != 0) {
+    context_.get_primary_state().get_publication_events().remove_writer(this);
   }
-  state_.last_id = id;
-  if (state_.first_id == 0) {
-    state_.first_id = id;
+  state_ = {};
+}
+
+void PublicationTracker::track_first_write() {
+  const Database& database = context_.get_database();
+  PublicationEvents& events = context_.get_primary_state().get_publication_events();
+  // A search for outdated writers that follows a change must find each writer that missed it.
+  do {
+    reset();
+    state_.first_id = state_.last_id = database.get_publications_id();
     // A standby can finish a slot's creation before this node has applied it.
     state_.first_write_lsn = database.get_commit_lsn();
-    const catalog::CatalogPtr& committed = visibility_.get_committed_catalog();
-    if (committed != nullptr && id == committed->get_publications_id()) {
-      visibility_.retain_catalog();
-    } else {
-      state_.first_catalog = database.get_catalog();
-    }
-  } else if (const auto version = database.get_cluster_version(); version >= kFormatVersion2) {
+    events.add_writer(this, {state_.first_id, state_.first_write_lsn});
+  } while (state_.first_id != database.get_publications_id());
+  const catalog::CatalogPtr& committed = visibility_.get_committed_catalog();
+  if (committed != nullptr && state_.first_id == committed->get_publications_id()) {
+    visibility_.retain_catalog();
+  } else {
+    state_.first_catalog = database.get_catalog();
+  }
+}
+
+// As in PostgreSQL, the newest publications apply at every isolation level.
+void PublicationTracker::track_publications() {
+  if (state_.first_id == 0) {
+    return track_first_write();
+  }
+  const Database& database = context_.get_database();
+  const uint64_t id = database.get_publications_id();
+  if (std::exchange(state_.last_id, id) == id) {
+    return;
+  }
+  if (const auto version = database.get_cluster_version(); version >= kFormatVersion2) {
     context_.get_write_state().add_keyless_write(
         EntryType::kLaterPublications,
         encode_publications(*visibility_.get_newest_catalog(), version));

@@ -11,6 +11,8 @@ class PublicationTracker {
  public:
   PublicationTracker(TransactionContext& context, Visibility& visibility)
       : context_(context), visibility_(visibility) {}
+  PublicationTracker(const PublicationTracker&) = delete;
+  ~PublicationTracker() { reset(); }
 
   // A write calls one of these before it adds its entries.
   void track_publications();
@@ -25,9 +27,11 @@ class PublicationTracker {
       state_.last_id = 0;
     }
   }
-  void reset() { state_ = {}; }
+  void reset();
 
  private:
+  void track_first_write();
+
   TransactionContext& context_;
   Visibility& visibility_;
 

@@ -3,6 +3,7 @@
 import pytest
 
 from harness.system import wait_until
+from tests.integration.slot_support import get_slot_column
 
 
 def read_tables(server):
@@ -75,3 +76,63 @@ def test_subscription_with_row_filter_and_added_table(cluster, order_load, make_
     orders = [(order_id, None, revision) for order_id, _, revision in orders if order_id % 2 == 0]
     wait_until(lambda: read_tables(subscriber) == [orders, events], "equal tables")
     subscriber.execute("DROP SUBSCRIPTION part")
+
+
+def create_subscription(subscriber, node, publication_names):
+    subscriber.execute(f"""CREATE SUBSCRIPTION feed CONNECTION 'host=127.0.0.1 port={node.port}
+        user=postgres password={node.password}' PUBLICATION {publication_names}""")
+    wait_for_table_copies(subscriber)
+
+
+def wait_for_rows(subscriber, expected):
+    wait_until(lambda: subscriber.execute("TABLE notes ORDER BY 1") == expected, f"{expected}")
+
+
+@pytest.fixture
+def notes(node, subscriber):
+    """Creates the table on both servers."""
+    for server in node, subscriber:
+        server.execute("DROP TABLE IF EXISTS notes; CREATE TABLE notes (id int, body text)")
+    yield
+    subscriber.execute("DROP SUBSCRIPTION IF EXISTS feed")
+
+
+def test_subscriber_gets_only_the_columns_of_the_selecting_publication(node, subscriber, notes):
+    node.execute("CREATE PUBLICATION ids FOR TABLE notes (id); CREATE PUBLICATION bodies")
+    create_subscription(subscriber, node, "ids, bodies")
+    node.execute("INSERT INTO notes VALUES (0, 'secret')")
+    wait_for_rows(subscriber, [(0, None)])
+    node.execute("ALTER PUBLICATION bodies ADD TABLE notes (id, body) WHERE (id = 2)")
+    node.execute("INSERT INTO notes VALUES (1, 'secret'), (2, 'public'), (3, 'secret')")
+    wait_for_rows(subscriber, [(0, None), (1, None), (2, "public"), (3, None)])
+
+
+def test_failing_row_filter_stops_a_subscriber_without_the_row(node, subscriber, notes):
+    node.execute("CREATE PUBLICATION tenant FOR TABLE notes WHERE (10 / id > 0)")
+    create_subscription(subscriber, node, "tenant")
+    node.execute("INSERT INTO notes VALUES (1, 'public')")
+    wait_for_rows(subscriber, [(1, "public")])
+    node.execute("INSERT INTO notes VALUES (2, 'public'), (0, 'secret')")
+    wait_until(lambda: get_slot_column(node, "feed", "invalidation_reason") == "row_filter_failed",
+               "the invalidation", 10)
+    assert subscriber.execute("TABLE notes") == [(1, "public")]
+
+
+@pytest.mark.parametrize("statements", [
+    ["ALTER PUBLICATION feed SET TABLE notes WHERE (id > 0)"],
+    ["ALTER PUBLICATION feed SET (publish = 'insert')"],
+    ["ALTER TABLE notes RENAME TO renamed", "ALTER TABLE renamed RENAME TO notes"]])
+def test_second_copy_of_a_table_has_no_duplicates(node, subscriber, notes, statements):
+    node.execute("CREATE PUBLICATION feed FOR TABLE notes")
+    create_subscription(subscriber, node, "feed")
+    node.execute("INSERT INTO notes VALUES (1)")
+    wait_for_rows(subscriber, [(1, None)])
+    for statement in statements:
+        node.execute(statement)
+    subscriber.execute("DROP TABLE notes; CREATE TABLE notes (id int, body text)")
+    node.execute("INSERT INTO notes VALUES (2)")
+    subscriber.execute("ALTER SUBSCRIPTION feed REFRESH PUBLICATION")
+    wait_for_table_copies(subscriber)
+    node.execute("INSERT INTO notes VALUES (3)")
+    wait_until(lambda: subscriber.execute("SELECT FROM notes WHERE id = 3"), "the last row")
+    assert subscriber.execute("SELECT id FROM notes ORDER BY 1") == [(1,), (2,), (3,)]

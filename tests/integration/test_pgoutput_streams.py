@@ -9,7 +9,6 @@ import pytest
 
 from harness.server import format_lsn, parse_lsn
 from harness.system import wait_until
-from tests.integration.slot_support import collect_notices
 from tests.integration.test_decoding import peek_changes
 
 OPTIONS = "proto_version=1 publication_names=p"
@@ -100,43 +99,6 @@ def test_reconnect_after_any_message_resends_the_unfinished_transaction(publishe
             assert [read_transaction(stream) for _ in expected] == expected
 
 
-@pytest.mark.parametrize("final_statement", ["", "ALTER PUBLICATION p SET TABLE t"])
-def test_transaction_that_sets_a_failing_row_filter_is_sent_whole(publisher, final_statement):
-    publisher.execute(f"""
-        INSERT INTO t SELECT generate_series(1, 10000);
-        ALTER PUBLICATION p SET TABLE t WHERE (10 / id > 0);
-        INSERT INTO t VALUES (0), (-1); {final_statement}""")
-    with open_stream(publisher) as stream:
-        assert len(read_transaction(stream)) == 10001 + 2
-
-
-@pytest.mark.parametrize("row_filter, expected", [
-    ("10 / id > 0", [b"BIIC", b"BDIC", b"BDC"]), ("id > 1 / 0", [b"BIIIC", b"BUUC", b"BDC"])])
-def test_row_for_which_the_filter_fails_is_published(publisher, row_filter, expected):
-    publisher.execute(f"ALTER PUBLICATION p SET TABLE t WHERE ({row_filter})")
-    publisher.execute("INSERT INTO t VALUES (2), (0), (-1)")
-    publisher.execute("UPDATE t SET id = -2 WHERE id = 0; UPDATE t SET id = 0 WHERE id = -1")
-    publisher.execute("DELETE FROM t WHERE id = 0")
-    with open_stream(publisher) as stream:
-        assert [bytes(payload[0] for _, payload in read_transaction(stream))
-                for _ in expected] == expected
-    with publisher.connect() as session:
-        notices = collect_notices(session)
-        wait_until(lambda: not publisher.fetch_value("SELECT active FROM pg_replication_slots"))
-        peek_changes(session, "s", OPTIONS)
-    assert notices == ['a row filter of table "public.t" failed: division by zero']
-
-
-def test_row_filter_without_memory_sends_no_part_of_its_transaction(start_cluster):
-    [node] = start_cluster(1, {"memory_budget": "64MB"}).nodes
-    node.execute("CREATE TABLE t (id int PRIMARY KEY);"
-                 "CREATE PUBLICATION p FOR TABLE t WHERE (repeat('x', id) <> '')")
-    create_slot(node, "s")
-    node.execute("INSERT INTO t VALUES (1), (60000000)")
-    with open_stream(node) as stream, pytest.raises(psycopg2.errors.OutOfMemory):
-        read_message(stream)
-
-
 @pytest.mark.parametrize("statement, expected", [
     ("ALTER TABLE t ALTER version SET NOT NULL", b"YR"),
     ("ALTER TABLE t ALTER document SET DEFAULT 'x'", b"YR"),
@@ -165,6 +127,19 @@ def test_republished_table_is_described_again(publisher, member, statements, exp
         publisher.execute(statement.format(member))
     messages = peek_changes(publisher, "s", OPTIONS)
     assert bytes(message[0] for message in messages) == b"BRICB" + expected + b"IC"
+
+
+@pytest.mark.parametrize("statements", [
+    ["ALTER PUBLICATION p SET TABLE t WHERE (id > 0)"],
+    ["ALTER PUBLICATION p SET TABLE t WHERE (id < 0)", "ALTER PUBLICATION p SET TABLE t"],
+    ["ALTER PUBLICATION p SET TABLE t (id)", "ALTER PUBLICATION p SET TABLE t"],
+    ["ALTER PUBLICATION p SET (publish = 'insert')"],
+    ["ALTER TABLE t RENAME TO u", "ALTER TABLE u RENAME TO t"],
+    ["ALTER PUBLICATION p RENAME TO q", "ALTER PUBLICATION q RENAME TO p"]])
+def test_table_is_described_again_after_its_selection_changed(publisher, statements):
+    for statement in "INSERT INTO t VALUES (1)", *statements, "INSERT INTO t VALUES (2), (3)":
+        publisher.execute(statement)
+    assert bytes(message[0] for message in peek_changes(publisher, "s", OPTIONS)) == b"BRICBRIIC"
 
 
 def test_shared_output_keeps_restart_lsn_at_the_last_transaction(publisher):

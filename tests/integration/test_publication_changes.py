@@ -1,7 +1,6 @@
-"""Publications that change while a transaction writes, and publications that disagree."""
+"""Publications that change while a transaction writes."""
 
 import itertools
-import re
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -9,11 +8,12 @@ import psycopg2
 import pytest
 
 from harness.system import wait_until
-from tests.integration.slot_support import (both_scopes, collect_notices, connect_with_scope,
-                                            hold_injection_point, open_cursor)
+from tests.integration.slot_support import (both_scopes, connect_with_scope, hold_injection_point,
+                                            list_slots, open_cursor)
 from tests.integration.sql_outcome import capture_outcome
 from tests.integration.test_decoding import normalize_pgoutput, peek_changes
 from tests.integration.test_pgoutput_streams import open_stream, read_transaction
+from tests.integration.test_published_values import peek_rows
 
 SCHEMA = """
     DROP PUBLICATION IF EXISTS p, q, renamed;
@@ -89,34 +89,14 @@ def test_change_applies_to_the_writes_after_it(publisher, postgres, begin, table
         assert run_steps(publisher, setup, steps) == run_steps(postgres, setup, steps), changes
 
 
-def test_differing_column_lists_publish_their_union(publisher, postgres):
-    """PostgreSQL cannot decode past such a row, so its reference has the union in both lists."""
-    definitions = {"FOR TABLE shop.t (id, a)": {"id", "a"},
-                   "FOR TABLE shop.t (id, b) WITH (publish = 'delete')": {"id", "b"},
-                   "FOR TABLE shop.t (b, a, id)": {"id", "a", "b"},
-                   "FOR TABLE shop.t": {"id", "a", "b"}, "FOR ALL TABLES": {"id", "a", "b"},
-                   "FOR TABLES IN SCHEMA shop": {"id", "a", "b"},
-                   "FOR TABLE shop.keyless (a)": set()}
+def test_differing_column_lists_are_refused_as_in_postgres(publisher, postgres):
+    definitions = ["FOR TABLE shop.t (id, a)", "FOR TABLE shop.t (id, b) WITH (publish = 'delete')",
+                   "FOR TABLE shop.t (b, a, id)", "FOR TABLE shop.t", "FOR ALL TABLES",
+                   "FOR TABLES IN SCHEMA shop", "FOR TABLE shop.keyless (a)"]
     steps = [("writer", "INSERT INTO shop.t VALUES (1, 2, 3)")]
-    for first, second in itertools.product(list(definitions)[:3], definitions):
+    for first, second in itertools.product(definitions[:3], definitions):
         setup = f"DROP PUBLICATION q; CREATE PUBLICATION p {first}; CREATE PUBLICATION q {second}"
-        expected = run_steps(postgres, setup, steps)
-        if "0A000" in expected:
-            columns = ", ".join(definitions[first] | definitions[second])
-            expected = run_steps(postgres, re.sub(r"shop\.t\b( \(.*?\))?", f"shop.t ({columns})",
-                                                  setup), steps)
-        assert run_steps(publisher, setup, steps) == expected, setup
-
-
-def test_differing_column_lists_give_a_warning(publisher):
-    publisher.execute(f"{SCHEMA}; CREATE PUBLICATION p FOR ALL TABLES;"
-                      " ALTER PUBLICATION q ADD TABLE shop.t (id)")
-    with publisher.connect() as session:
-        notices = collect_notices(session)
-        session.execute(CREATE_SLOT.format("merged"))
-        session.execute("INSERT INTO shop.keyless VALUES (1, 1); INSERT INTO shop.t VALUES (1, 1)")
-        assert bytes(data[0] for data in peek_changes(session, "merged", OPTIONS)) == b"BRIRIC"
-    assert notices == ['publications have different column lists for table "shop.t"']
+        assert run_steps(publisher, setup, steps) == run_steps(postgres, setup, steps), setup
 
 
 def test_first_slot_gets_the_rows_of_a_table_published_during_its_activation(node):
@@ -158,53 +138,110 @@ def test_new_slot_gets_the_rows_that_its_snapshot_lacks(publisher, scope):
 
 
 @both_scopes
-@pytest.mark.parametrize("change, old_messages, new_messages", [
-    ("DROP TABLE shop.t", b"BRIC", b""),
-    ("SET TABLE shop.t (id, b) WHERE (id = 2)", b"BRIIC", b"BRIC"),
-    ("SET TABLE shop.keyless", b"BRIRIC", b"BRIC")])
-def test_slot_creation_takes_no_row_from_an_older_slot(publisher, scope, change, old_messages,
-                                                       new_messages):
+@pytest.mark.parametrize("change, new_rows", [
+    ("DROP TABLE shop.t", []),
+    ("SET TABLE shop.t (id, b) WHERE (id = 2)", [("I", {"id": "2", "b": "20"})]),
+    ("SET TABLE shop.keyless", [("I", {"id": "1", "a": "1", "b": None})])])
+def test_slot_creation_does_not_change_an_older_slot(publisher, scope, change, new_rows):
     publisher.execute(f"{SCHEMA}; CREATE PUBLICATION p FOR TABLE shop.t (id, a) WHERE (id = 1)")
     with connect_with_scope(publisher, scope) as admin:
         admin.execute(CREATE_SLOT.format("older"))
         with publisher.connect(autocommit=False) as writer:
-            writer.execute("INSERT INTO shop.t VALUES (1, 0), (2, 0), (3, 0);"
+            writer.execute("INSERT INTO shop.t VALUES (1, 0, 10), (2, 0, 20), (3, 0, 30);"
                            "INSERT INTO shop.keyless VALUES (1, 1)")
             admin.execute(f"ALTER PUBLICATION p {change}")
             admin.execute(CREATE_SLOT.format("newer"))
             admin.execute("SELECT pg_copy_logical_replication_slot('older', 'duplicate')")
-        messages = []
+        rows = []
         for name in "older", "duplicate", "newer":
-            messages.append(bytes(message[0] for message in peek_changes(admin, name, OPTIONS)))
+            rows.append(peek_rows(admin, name, "p,q"))
             admin.execute("SELECT pg_drop_replication_slot(%s)", [name])
-    assert messages == [old_messages, old_messages, new_messages]
+    old_rows = [("I", {"id": "1", "a": "0"})]
+    assert rows == [old_rows, old_rows, new_rows]
 
 
+def export_snapshot(cursor):
+    cursor.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput EXPORT_SNAPSHOT")
+    return cursor.fetchone()[2]
+
+
+def wait_for_delayed_snapshot(node):
+    wait_until(lambda: "waits for transactions" in node.read_log(), "the wait for writers")
+
+
+@both_scopes
 @pytest.mark.parametrize("role", ["primary", "standby"])
-def test_cluster_slot_has_the_row_that_a_local_snapshot_lacks(start_cluster, role):
+def test_snapshot_has_the_row_that_an_older_slot_omits(start_cluster, role, scope):
     cluster = start_cluster(2)
     primary = cluster.get_primary()
     node = primary if role == "primary" else cluster.get_standbys()[0]
     primary.execute(f"{SCHEMA}; CREATE PUBLICATION p")
-    with node.connect() as consumer, open_cursor(node) as copier:
+    with (ThreadPoolExecutor() as executor, node.connect() as consumer, open_cursor(node) as copier,
+          primary.connect() as writer, primary.connect() as later_writer):
         consumer.execute(CREATE_SLOT.format("older"))
-        with primary.connect(autocommit=False) as writer:
+        writer.execute("BEGIN; INSERT INTO shop.t VALUES (1, 0)")
+        primary.execute("ALTER PUBLICATION p ADD TABLE shop.t")
+        later_writer.execute("BEGIN; INSERT INTO shop.t VALUES (2, 0)")
+        copier.execute(f"SET logical_slot_scope = '{scope}'")
+        snapshot = executor.submit(export_snapshot, copier)
+        wait_for_delayed_snapshot(node)
+        writer.execute("COMMIT")
+        consumer.execute("BEGIN ISOLATION LEVEL REPEATABLE READ;"
+                         f"SET TRANSACTION SNAPSHOT '{snapshot.result(30)}'")
+        assert consumer.execute("SELECT id FROM shop.t").fetchall() == [(1,)]
+        later_writer.execute("COMMIT")
+        consumer.execute("COMMIT")
+        for name in "older", "copy":
+            assert [row["id"] for _, row in peek_rows(consumer, name, "p")] == ["2"]
+
+
+def test_snapshot_waits_for_no_writer_that_predates_all_pgoutput_slots(node):
+    node.execute(SCHEMA)
+    node.execute("SELECT pg_create_logical_replication_slot('audit', 'wal2json')")
+    with node.connect() as consumer, open_cursor(node) as copier:
+        with node.connect(autocommit=False) as writer:
             writer.execute("INSERT INTO shop.t VALUES (1, 0)")
-            primary.execute("ALTER PUBLICATION p ADD TABLE shop.t")
-            copier.execute("SET logical_slot_scope = 'local'")
-            copier.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput EXPORT_SNAPSHOT")
-        assert bytes(message[0] for message in peek_changes(consumer, "older", OPTIONS)) == b"BRIC"
+            node.execute("CREATE PUBLICATION p FOR TABLE shop.t")
+            consumer.execute(CREATE_SLOT.format("older"))
+            export_snapshot(copier)
+        assert [row["id"] for _, row in peek_rows(consumer, "older", "p")] == ["1"]
 
 
-def test_local_snapshot_beside_a_cluster_subscriber_needs_the_primary(start_cluster):
+@pytest.mark.parametrize("event", ["rollback", "cancellation", "failover"])
+def test_wait_of_a_snapshot_ends(start_cluster, event):
+    cluster = start_cluster(3)
+    primary, node = cluster.get_primary(), cluster.get_standbys()[0]
+    primary.execute(SCHEMA)
+    node.execute("SELECT pg_create_logical_replication_slot('older', 'pgoutput')")
+    with ThreadPoolExecutor() as executor, open_cursor(node) as copier, primary.connect() as writer:
+        writer.execute("BEGIN; INSERT INTO shop.t VALUES (1, 0)")
+        primary.execute("ALTER PUBLICATION q ADD TABLE shop.t")
+        snapshot = executor.submit(export_snapshot, copier)
+        wait_for_delayed_snapshot(node)
+        node.execute("SELECT pg_create_logical_replication_slot('other', 'pgoutput')")
+        {"rollback": writer.rollback, "cancellation": copier.connection.cancel,
+         "failover": primary.kill}[event]()
+        error = snapshot.exception(30)
+        writer.close()
+    if event == "cancellation":
+        assert isinstance(error, psycopg2.errors.QueryCanceled)
+        assert list_slots(node) == {"older", "other"}
+    else:
+        assert error is None and list_slots(node) == {"older", "other", "copy"}
+
+
+@both_scopes
+def test_local_snapshot_beside_a_subscriber_needs_the_primary(start_cluster, scope):
     cluster = start_cluster(2)
     primary, [standby] = cluster.get_primary(), cluster.get_standbys()
-    standby.execute("SELECT pg_create_logical_replication_slot('older', 'pgoutput')")
+    standby.execute("SELECT pg_create_logical_replication_slot('activator', 'wal2json')")
+    with connect_with_scope(standby, scope) as consumer:
+        consumer.execute("SELECT pg_create_logical_replication_slot('older', 'pgoutput')")
     with open_cursor(standby) as copier:
         copier.execute("SET logical_slot_scope = 'local'")
         primary.kill()
         with pytest.raises(psycopg2.errors.SerializationFailure, match="no primary has responded"):
-            copier.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput EXPORT_SNAPSHOT")
+            export_snapshot(copier)
         copier.execute("CREATE_REPLICATION_SLOT copy LOGICAL pgoutput NOEXPORT_SNAPSHOT")
 
 
@@ -239,11 +276,10 @@ def test_stream_does_not_depend_on_a_stream_of_the_other_scope(node, scopes):
             admin.execute(f"INSERT INTO shop.t VALUES ({row_id + 1}, 0)")
             writer.execute(f"INSERT INTO shop.t VALUES ({row_id + 2}, 0); COMMIT")
             assert {scope: [len(read_transaction(stream)) - 2 for _ in range(2)]
-                    for scope, stream in streams.items()} == {"cluster": [1, 1], "local": [1, 2]}
+                    for scope, stream in streams.items()} == {"cluster": [1, 1], "local": [1, 1]}
 
 
 def test_subscriber_that_adds_a_table_during_a_write_converges(node, postgres):
-    """PostgreSQL would instead delay the copy until the transaction ends."""
     node.execute(f"{SCHEMA}; INSERT INTO shop.keyless VALUES (101, 0, 0)")
     postgres.execute(f"{SCHEMA}; TRUNCATE shop.keyless")
     postgres.execute(f"""CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 port={node.port}
@@ -254,7 +290,8 @@ def test_subscriber_that_adds_a_table_during_a_write_converges(node, postgres):
                           DELETE FROM shop.keyless WHERE id = 101""")
         node.execute("ALTER PUBLICATION q ADD TABLE shop.keyless")
         postgres.execute("ALTER SUBSCRIPTION s REFRESH PUBLICATION")
-        wait_until(lambda: postgres.fetch_value("SELECT srsubstate = 'r' FROM pg_subscription_rel"))
+        wait_for_delayed_snapshot(node)
+    wait_until(lambda: postgres.fetch_value("SELECT srsubstate = 'r' FROM pg_subscription_rel"))
     wait_until(lambda: postgres.execute("TABLE shop.keyless ORDER BY 1")
                == [(1, 1, 1), (100, 5, 0)])
     postgres.execute("DROP SUBSCRIPTION s")

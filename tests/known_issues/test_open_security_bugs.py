@@ -3,31 +3,12 @@
 import contextlib
 import socket
 
-import psycopg
-import pytest
 from relay_support import find_last_token
 from test_link_failures import move_sessions
 from test_session_resumption import start_proxied_gateway
 
 from tests.integration.slot_support import SUCCESS, capture_sql_state
-from tests.known_issues.support import check_result, list_open_bugs, mark_open_bug
-
-PUBLICATIONS = {
-    "valid-slot-cannot-decode/failing-filter": ["WHERE (1 / id > 0)", "WHERE (id > 0)"],
-    "valid-slot-cannot-decode/column-lists": ["(id)", "(id, note)"],
-}
-
-
-@pytest.mark.parametrize("first_clause, second_clause", list_open_bugs(PUBLICATIONS))
-def test_row_that_postgresql_refuses_is_not_published(node, first_clause, second_clause):
-    node.execute("CREATE TABLE items (id int, note text, price int);"
-                 f" CREATE PUBLICATION a FOR TABLE items {first_clause};"
-                 f" CREATE PUBLICATION b FOR TABLE items {second_clause}")
-    node.execute("SELECT pg_create_logical_replication_slot('orders', 'pgoutput')")
-    node.execute("INSERT INTO items VALUES (0, 'secret')")
-    with contextlib.suppress(psycopg.errors.DivisionByZero, psycopg.errors.FeatureNotSupported):
-        assert not node.execute("SELECT data FROM pg_logical_slot_peek_binary_changes('orders',"
-                                " NULL, NULL, 'proto_version', '1', 'publication_names', 'a,b')")
+from tests.known_issues.support import check_result, mark_open_bug
 
 
 @mark_open_bug("token-reusable-on-other-nodes", is_race=True)

@@ -25,13 +25,6 @@ EMIT_FILLER = "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 100000
 
 # Maps a bug to the statements that create and fill the slot "orders", and a query that reads it.
 UNREADABLE_SLOTS = {
-    "row-filter-memory-blocks-slot": (
-        ["CREATE TABLE notes (tags text); CREATE PUBLICATION tagged FOR TABLE notes"
-         " WHERE (cardinality(string_to_array(tags, ',')) > 1)",
-         "SELECT pg_create_logical_replication_slot('orders', 'pgoutput')",
-         "INSERT INTO notes VALUES (repeat('a,', 2000000))"],
-        "SELECT count(*) FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
-        " 'proto_version', '1', 'publication_names', 'tagged')", "53200"),
     "valid-slot-cannot-decode/wal2json-size": (
         ["CREATE TABLE notes (body text)",
          "SELECT pg_create_logical_replication_slot('orders', 'wal2json')",
@@ -179,16 +172,3 @@ def test_drop_without_a_quorum_gets_an_error(start_cluster, connect):
     with pytest.raises(psycopg.Error) as failure:
         session.execute(DROP_SLOT, ["orders"])
     assert "is unknown" in str(failure.value)
-
-
-@mark_open_bug("republished-table-corrupts-subscriber")
-def test_table_with_a_new_row_filter_is_described_again(node):
-    for statement in (
-            "CREATE TABLE t (id int); CREATE PUBLICATION p FOR TABLE t",
-            "SELECT pg_create_logical_replication_slot('orders', 'pgoutput')",
-            "INSERT INTO t VALUES (1)", "ALTER PUBLICATION p SET TABLE t WHERE (id > 0)",
-            "INSERT INTO t VALUES (2)"):
-        node.execute(statement)
-    rows = node.execute("SELECT data FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
-                        " 'proto_version', '1', 'publication_names', 'p')")
-    check_result(bytes(data[0] for data, in rows), b"BRICBRIC", known_failure=b"BRICBIC")

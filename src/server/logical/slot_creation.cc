@@ -24,9 +24,6 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
     session.record_local_slot();
     // A deposed primary would start the slot before acknowledged commits.
     session.wait_for_lease();
-    if (creation.before_persist) {
-      session.get_node().get_slot_service().announce_local_snapshot(creation.name);
-    }
   }
   check_slot_options(creation.scope, creation.is_temporary, options);
   decoding::check_plugin_exists(creation.plugin);
@@ -34,8 +31,18 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
     session.record_temporary_slot();
   }
 
-  creation.before_persist = [&session, use_snapshot = std::move(creation.before_persist)](
+  node::SlotService& service = session.get_node().get_slot_service();
+  const bool has_skipped_wait = creation.before_persist &&
+                                !service.prepare_snapshot(creation.scope, creation.name,
+                                                          session.get_connection().get_transport());
+  creation.before_persist = [&, use_snapshot = std::move(creation.before_persist)](
                                 const transaction::SnapshotPtr& snapshot) {
+    if (has_skipped_wait && service.get_cluster_version() >= kFormatVersion4) {
+      throw Error(sql_state::kSerializationFailure,
+                  "the cluster version changed during the creation of replication slot \"{}\"",
+                  creation.name)
+          .with_hint("Retry the creation.");
+    }
     if (use_snapshot) {
       use_snapshot(snapshot);
     }
@@ -43,8 +50,7 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
       throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
     }
   };
-  slot::Slot slot =
-      session.get_node().get_slot_service().create_slot(session.get_slot_user(), creation);
+  slot::Slot slot = service.create_slot(session.get_slot_user(), creation);
   // The slot exists, so a late cancellation must not fail the statement.
   session.disable_cancellation();
   return slot;

@@ -1,6 +1,7 @@
 #include "server/logical/slot_reader.h"
 
 #include "common/history_epoch.h"
+#include "common/log.h"
 #include "node/node.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
@@ -67,6 +68,7 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
   // The acquire record of a cluster slot follows each LSN that any node has given to a client. For
   // a local slot, a client has only LSNs of this node.
   check_lsn_is_applied(session.get_node(), start_lsn);
+  read_slot_wal(acquisition_, [this] { decoder_.check_start(start_lsn_); });
 }
 
 decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
@@ -91,10 +93,22 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
 std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
                                                        const DecodeFunction& decode_record) {
   std::optional<wal::RecordType> type = wal::RecordType::kCommit;
-  if (is_inside_transaction()) {
-    continue_transaction();
-  } else {
-    type = decode_next_record(limit_lsn, decode_record);
+  try {
+    if (is_inside_transaction()) {
+      continue_transaction();
+    } else {
+      type = decode_next_record(limit_lsn, decode_record);
+    }
+  } catch (const decoding::RowFilterError& error) {
+    // Sending the row could leak it, skipping it could lose it, and a retry would fail again.
+    const std::string& name = acquisition_.get_slot().name;
+    log_warning("cannot decode slot \"{}\": {}", name, error.get_message());
+    if (acquisition_.try_invalidate(slot::Invalidation::kRowFilterFailed, position_.lsn)) {
+      throw Error(error).with_detail(
+          fmt::format(R"(Replication slot "{}" has been invalidated due to "{}".)", name,
+                      get_invalidation_name(slot::Invalidation::kRowFilterFailed)));
+    }
+    throw;
   }
   if (cursor_.get_memory().has_reserved_record()) {
     release_memory();

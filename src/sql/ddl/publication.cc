@@ -9,6 +9,8 @@
 #include "sql/functions/extensions.h"
 #include "sql/functions/function.h"
 #include "sql/parser/options.h"
+#include "sql/planner/infallible.h"
+#include "sql/session_context.h"
 #include "types/identifier.h"
 #include "types/text.h"
 
@@ -62,6 +64,46 @@ bool is_user_defined(const Expression& node) {
          (node.function != nullptr && find_extension_of_function(node.function->name) != nullptr);
 }
 
+// PostgreSQL has no function for such a cast, and converts the value's text.
+bool is_cast_through_text(const Expression& node) {
+  if (node.kind != ExpressionKind::kCast) {
+    return false;
+  }
+  Oid source = node.arguments[0].type.oid;
+  Oid target = node.type.oid;
+  if (types::is_array_type(source) && types::is_array_type(target)) {
+    source = types::get_scalar_type(source);
+    target = types::get_scalar_type(target);
+  }
+  if (source == types::kUnknown || source == types::kChar || target == types::kChar) {
+    return false;
+  }
+  return types::is_string_type(source) ? !types::is_string_type(target)
+                                       : types::is_string_type(target) && source != types::kBool;
+}
+
+bool is_refused_node(const Expression& node) {
+  return is_user_defined(node) || is_cast_through_text(node) ||
+         node.kind == ExpressionKind::kSubscript || node.kind == ExpressionKind::kSlice;
+}
+
+// Like is_infallible, but also accepts the usual ways to partition rows: `id % 4` and `LIKE 'a%'`.
+bool can_filter_fail(const Expression& node) {
+  bool is_safe = is_infallible_node(node);
+  if (node.kind == ExpressionKind::kCall && node.arguments.size() == 2 &&
+      node.arguments[1].kind == ExpressionKind::kConstant && !node.arguments[1].value.is_null()) {
+    const std::string& name = node.function->name;
+    const Expression& operand = node.arguments[1];
+    is_safe |= (name == "%" || name == "mod" || name == "/") &&
+               types::is_integer_type(operand.type.oid) && operand.value.get_integer() > 0;
+    is_safe |= (name.starts_with("~~") || name.starts_with("!~~")) &&
+               !operand.value.get_bytes().ends_with('\\');
+  }
+  return !is_safe ||
+         std::ranges::any_of(list_evaluated_operands(node),
+                             [](const Expression* operand) { return can_filter_fail(*operand); });
+}
+
 PublicationTable read_table_entry(const Node& specification, Context& context) {
   const catalog::Table& table =
       context.open_table(specification["relation"], LockMode::kShareUpdateExclusive);
@@ -80,10 +122,19 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
         bind_table_expression(filter, table, types::kBool, "publication WHERE expressions",
                               context.make_bind_environment());
     // A filter must give the same result on every node and in every replay.
-    if (!is_immutable(bound.expression) || contains_node(bound.expression, is_user_defined)) {
+    if (!is_immutable(bound.expression) || contains_node(bound.expression, is_refused_node)) {
       throw Error(sql_state::kFeatureNotSupported, "invalid publication WHERE expression")
           .with_detail(
-              "Mutable functions and casts, extensions and user-defined types are not allowed.");
+              "Mutable functions and casts, casts between text and other types, subscripts, "
+              "extensions and user-defined types are not allowed.");
+    }
+    if (can_filter_fail(bound.expression)) {
+      context.get_session().send_notice(
+          NoticeSeverity::kWarning,
+          Error(sql_state::kWarning, "the row filter of table \"{}\" may fail for some rows",
+                table.name)
+              .with_detail(
+                  "An error in a row filter invalidates each slot that decodes the row with it."));
     }
     entry.row_filter =
         resolve_time_literals(deparse_expression(filter, context.make_bind_environment()),

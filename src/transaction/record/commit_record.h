@@ -92,7 +92,7 @@ struct LogicalMessage {
 // The publications at a transaction's first write (journal/publications-of-open-writes.md).
 struct WritePublications {
   Lsn write_lsn = kInvalidLsn;  // The end of the committed WAL at that write.
-  // A cluster slot has started since the publications changed, possibly to copy a table.
+  // Before cluster version 4, a slot has started since the change, possibly to copy a table.
   bool has_later_slot = false;
   std::string_view encoded_changes;  // From catalog::encode_changes.
 };
