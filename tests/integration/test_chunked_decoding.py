@@ -233,20 +233,14 @@ def test_every_plugin_returns_a_transaction_that_exceeds_work_memory(node):
     assert node.fetch_value(query, ["pgoutput", PGOUTPUT_OPTIONS]) == LARGE_ROW_COUNT + 3
 
 
-def test_row_filter_error_in_the_last_chunk_keeps_the_transaction_whole(node):
+@pytest.mark.parametrize("row_filter, row_id, cause", [
+    ("10 / id > 0", 0, "22012"), ("repeat('x', id) <> ''", 60000000, "53200")])
+def test_row_filter_error_in_the_last_chunk_sends_no_message(node, row_filter, row_id, cause):
     node.execute("SELECT pg_create_logical_replication_slot('orders', 'pgoutput')")
     node.execute(f"{format_insert(1, 5000)}; ALTER PUBLICATION p SET TABLE items"
-                 " WHERE (10 / id > 0); INSERT INTO items VALUES (1, 0)")
-    rows = node.execute("SELECT data FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
-                        " VARIADIC %s::text[])", [PGOUTPUT_OPTIONS])
-    assert bytes(data[0] for (data,) in rows) == b"BR" + b"I" * 5001 + b"C"
-
-
-def test_row_filter_without_memory_in_the_last_chunk_sends_no_message(node):
-    node.execute("SELECT pg_create_logical_replication_slot('orders', 'pgoutput')")
-    node.execute(f"{format_insert(1, 5000)}; ALTER PUBLICATION p SET TABLE items"
-                 " WHERE (repeat('x', id) <> ''); INSERT INTO items VALUES (1, 60000000)")
-    with open_cursor(node) as stream, pytest.raises(psycopg2.errors.OutOfMemory):
+                 f" WHERE ({row_filter}); INSERT INTO items VALUES (1, {row_id})")
+    with (open_cursor(node) as stream,
+          pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState, match=f"SQLSTATE {cause}")):
         stream.start_replication("orders", options={"proto_version": "1", "publication_names": "p"})
         wait_until(stream.read_message, "the error")
 

@@ -53,6 +53,32 @@ TEST_F(CatalogTest, DecodesOldRowWithAddedAndDroppedColumns) {
   EXPECT_TRUE(values[2].is_null());
 }
 
+// A member of version 3 stops its replay at an unknown field.
+TEST_F(CatalogTest, Version3HasNoLaterField) {
+  Schema schema{30000, "sales"};
+  Role role{30001, "reader"};
+  Publication publication = make_all_tables_publication();
+  const auto encode_objects = [&](FormatVersion version) {
+    std::string encoded;
+    ByteWriter writer(encoded);
+    encode_changes(std::vector{make_put_change(table), make_put_change(schema),
+                               make_put_change(role), make_put_change(publication)},
+                   version, writer);
+    return encoded;
+  };
+  const std::string version_3 = encode_objects(kFormatVersion3);
+  const std::string version_4 = encode_objects(kFormatVersion4);
+  table.columns[0].is_reservable = true;
+  table.columns[1].generation_expression = "id";
+  table.columns[1].generation_columns = {1};
+  schema.extensions.emplace_back();
+  role.settings.emplace_back();
+  role.default_grants.emplace_back();
+  publication.has_generated_columns = true;
+  EXPECT_EQ(encode_objects(kFormatVersion3), version_3);
+  EXPECT_NE(encode_objects(kFormatVersion4), version_4);
+}
+
 TEST_F(CatalogTest, RejectsEveryTruncatedEncoding) {
   for (const FormatVersion version : {kFormatVersion1, kNewestFormatVersion}) {
     std::string encoded;

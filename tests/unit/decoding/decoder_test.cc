@@ -90,7 +90,7 @@ TEST_F(DecoderTest, RepeatsRelationOnlyIfItChanged) {
   EXPECT_EQ(message_types, "BRICBICBRIC");
 }
 
-TEST_F(DecoderTest, MergesDifferentColumnLists) {
+TEST_F(DecoderTest, RowHasTheColumnsOfAllPublicationsThatSelectIt) {
   put_object(2, catalog::Publication{.oid = 1, .name = "a", .tables = {{0, kTableOid, {1}}}});
   put_object(3, catalog::Publication{.oid = 2, .name = "b", .tables = {{0, kTableOid, {2}}}});
   Decoder decoder(history, "pgoutput", {{"proto_version", "1"}, {"publication_names", "a,b"}},
@@ -98,7 +98,7 @@ TEST_F(DecoderTest, MergesDifferentColumnLists) {
   decoder.decode_record(make_insert_record(1000, 1));
   ASSERT_EQ(message_types, "BRIC");
   EXPECT_TRUE(messages[2].ends_with(std::string("N\0\2t\0\0\0\0011t\0\0\0\6placed", 20)));
-  EXPECT_EQ(warning_count, 1);
+  EXPECT_EQ(capture_sql_state([&] { decoder.check_start(1000); }), "0A000");
 }
 
 TEST_F(DecoderTest, RejectsLeanTransaction) {

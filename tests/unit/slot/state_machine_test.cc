@@ -97,6 +97,31 @@ TEST_F(StateMachineTest, SuccessorOfForcedPrimaryInvalidatesOnlyEarlierSlots) {
   EXPECT_EQ(get_invalidation(Scope::kLocal, "d"), Invalidation::kNone);
 }
 
+TEST_F(StateMachineTest, FailedSaveReleasesOnlyWhatDroppedSlotsRetained) {
+  start_term(1);
+  create_slot(Scope::kLocal, "a");
+  create_slot(Scope::kCluster, "activator");
+  create_slot(Scope::kLocal, "b");
+  const Slot stored = *machine_->get_slot_set(Scope::kLocal).find_slot("b");
+  machine_->finish_local_save(*machine_->begin_local_save());
+  create_slot(Scope::kCluster, "c");
+  machine_->submit_command(Scope::kCluster, {.operation = Operation::kDrop, .name = "activator"});
+  create_slot(Scope::kCluster, "d");
+  for (const Command& command : {Command{.operation = Operation::kDrop, .name = "a"},
+                                 {.operation = Operation::kAcquire, .name = "b"},
+                                 {.operation = Operation::kAdvance,
+                                  .name = "b",
+                                  .restart_lsn = 100,
+                                  .confirmed_lsn = 100}}) {
+    machine_->submit_command(Scope::kLocal, command);
+  }
+  ASSERT_TRUE(machine_->begin_local_save());
+  EXPECT_LT(machine_->get_minimum_confirmed_lsn(), stored.confirmed_lsn);
+  machine_->abort_local_save();
+  EXPECT_EQ(machine_->get_minimum_confirmed_lsn(), stored.confirmed_lsn);
+  EXPECT_EQ(machine_->get_retained_lsn(), stored.restart_lsn);
+}
+
 TEST_F(StateMachineTest, SeedFromLaterEpochInvalidatesLocalSlots) {
   machine_->apply_cluster_version(kFormatVersion2);
   start_term(1);
