@@ -45,7 +45,8 @@ STATEMENTS = {
                    f"UPDATE wide SET {repeat_text('c{} = x', 100)} FROM {SOURCE}",
     "returned row": f"CREATE TABLE narrow (x text); INSERT INTO narrow SELECT x FROM {SOURCE}"
                     f" RETURNING {COPIES}",
-    "sorted row": f"SELECT {COPIES} FROM {SOURCE} ORDER BY length(x) OFFSET 1",
+    "sorted row": f"SELECT {COPIES} FROM {SOURCE}, generate_series(1, 2)"
+                  " ORDER BY length(x) OFFSET 2",
     "distinct key": f"SELECT DISTINCT {COPIES} FROM {SOURCE} OFFSET 1",
     "window key": f"SELECT rank() OVER (PARTITION BY {COPIES}) FROM {SOURCE}",
     "array": "SELECT cardinality(ARRAY[" + repeat_text("repeat('x', 60000)", 4000) + "])",

@@ -85,6 +85,22 @@ def test_spilled_query_returns_the_rows_of_postgres(connection, postgres, query)
     assert read_outcome(connection, digest) == expected
 
 
+# The key fails for the row with this id, which the other operand of the condition excludes.
+@pytest.mark.parametrize("failing_id", [3, 99999])
+@pytest.mark.parametrize("failing_table", ["p", "s"])
+@pytest.mark.parametrize("kind", ["INNER", "FULL"])
+def test_spilled_join_defers_the_error_of_a_key(connection, kind, failing_table, failing_id):
+    other_table = "p" if failing_table == "s" else "s"
+    # Few rows come from `scans`, since a failed key makes the join compare all pairs of rows.
+    query = f"""SELECT count(*), sum(p.id), sum(s.id), sum(p.id % 7 * s.id), max(p.label)
+        FROM (SELECT * FROM scans WHERE id % 5000 IN (3, 4999)) s {kind} JOIN parcels p
+        ON greatest({failing_table}.id, {other_table}.id % 2) <> {failing_id}
+        AND {other_table}.id = {failing_table}.id + 0 / {{}}"""
+    expected = connection.execute(query.format(1)).fetchall()
+    divisor = f"({failing_table}.id - {failing_id})"
+    assert connection.execute(query.format(divisor)).fetchall() == expected
+
+
 @pytest.mark.parametrize("statement", [
     b"WITH changed AS (UPDATE scans SET code = code RETURNING *)"
     b" SELECT * FROM changed a JOIN changed b USING (id)",

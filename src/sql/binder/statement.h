@@ -98,7 +98,6 @@ struct FromItem {
   // kJoin: left and right. For kInner and kLeft, the right side may read the left's variables.
   std::vector<FromItem> children;
   JoinKind join_kind = JoinKind::kInner;
-  // On a lateral kFunction: a Prefilter, which reads only the items that its arguments read.
   std::optional<Expression> condition;
   // The outer columns that a volatile subquery read before it was rewritten. They are never
   // evaluated, but make it run again for each row that they read.

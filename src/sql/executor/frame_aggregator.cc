@@ -41,14 +41,18 @@ types::Value FrameAggregator::aggregate_rows(int64_t begin, int64_t end) {
   if (begin > pivot_) {
     suffixes_.clear();
     tail_ = function_.make_accumulator();
-    tail_memory_.release_all();
+    if (tail_memory_ != nullptr) {
+      tail_memory_->release_all();
+    }
     const bool uses_suffixes = may_merge_ && end - begin >= kMinMergedFrameSize && begin > 0 &&
                                dynamic_cast<MergeableAccumulator*>(tail_.get()) != nullptr;
     pivot_ = end_ = uses_suffixes ? end : begin;
   }
   for (; end_ < end; ++end_) {
     const size_t retained_size = add_row_(*tail_, end_);
-    tail_memory_.add_bytes(retained_size + tail_->take_size_increase(), "a window aggregate");
+    if (tail_memory_ != nullptr) {
+      tail_memory_->add_bytes(retained_size + tail_->take_size_increase(), "a window aggregate");
+    }
   }
   if (begin == pivot_) {
     return result_ = tail_->get_result();

@@ -18,12 +18,13 @@ class FrameAggregator {
   using AddRow = std::function<size_t(Accumulator& accumulator, int64_t row_index)>;
 
   // Without `may_merge`, or without a MergeableAccumulator, the aggregation restarts whenever the
-  // frame's start moves.
-  FrameAggregator(const Function& function, bool may_merge, AddRow add_row, Execution& execution)
+  // frame's start moves. `tail_memory`, if set, is charged for the accumulator that grows.
+  FrameAggregator(const Function& function, bool may_merge, AddRow add_row,
+                  OperatorMemory* tail_memory = nullptr)
       : function_(function),
         may_merge_(may_merge),
         add_row_(std::move(add_row)),
-        tail_memory_(execution) {}
+        tail_memory_(tail_memory) {}
 
   // Returns the result for the rows from `begin` up to, and excluding, `end`.
   types::Value aggregate_rows(int64_t begin, int64_t end);
@@ -39,7 +40,7 @@ class FrameAggregator {
   const Function& function_;
   const bool may_merge_;
   const AddRow add_row_;
-  OperatorMemory tail_memory_;
+  OperatorMemory* const tail_memory_;
   int64_t begin_ = -1;
   int64_t pivot_ = -1;
   int64_t end_ = -1;

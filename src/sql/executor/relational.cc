@@ -25,19 +25,6 @@ std::optional<int64_t> evaluate_row_count(const std::optional<Expression>& expre
   return count.get_integer();
 }
 
-// Returns false if `condition` fails because of the values that it reads.
-bool rejects_row(const Expression& condition, Execution& execution) {
-  constexpr std::string_view kIgnoredClasses[] = {"0A", "21", "22", "3D", "3F", "42", "53", "54"};
-  try {
-    return !evaluate_expression(condition, execution).is_true();
-  } catch (const Error& error) {
-    if (std::ranges::count(kIgnoredClasses, error.get_state().substr(0, 2)) == 0) {
-      throw;
-    }
-    return false;
-  }
-}
-
 RowStream open_concatenated_stream(const SetOperation& operation, Execution& execution) {
   for (const Operator* input : {&operation.left, &operation.right}) {
     for (RowStream rows = input->open_stream(execution); rows.advance();) {
@@ -175,17 +162,6 @@ RowStream Filter::open_stream(Execution& execution) const {
     if (evaluate_conditions(conditions, execution)) {
       co_yield RowReady{};
     }
-  }
-}
-
-RowStream Prefilter::open_stream(Execution& execution) const {
-  if (std::ranges::any_of(conditions, [&](const Expression* condition) {
-        return rejects_row(*condition, execution);
-      })) {
-    co_return;
-  }
-  for (RowStream rows = input.open_stream(execution); rows.advance();) {
-    co_yield RowReady{};
   }
 }
 

@@ -31,16 +31,6 @@ struct Filter {
   bool extend_pipeline(Pipeline& pipeline) const;
 };
 
-// Does not start `input` if one of `conditions` rejects the current outer row. A later operator
-// evaluates them again, so their errors are ignored here, where they could reveal a hidden row.
-struct Prefilter {
-  Operator input;
-  Expressions conditions;
-
-  RowStream open_stream(Execution& execution) const;
-  void describe_step(Explainer& explainer, PlanNode& node) const;
-};
-
 // Stores expressions[i] in outputs[i].
 struct Project {
   Operator input;

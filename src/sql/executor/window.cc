@@ -183,7 +183,7 @@ class PartitionEvaluator {
       aggregator_.emplace(
           *call_.call.function, can_aggregate_in_parts(call_),
           [this](Accumulator& target, int64_t index) { return add_row(target, index); },
-          execution_);
+          &aggregator_memory_);
     }
     return aggregator_->aggregate_rows(begin, end);
   }
@@ -212,6 +212,7 @@ class PartitionEvaluator {
   int64_t peer_end_ = 0;
   int64_t peer_group_count_ = 0;
   Value bucket_count_;
+  OperatorMemory aggregator_memory_{execution_};
   std::optional<FrameAggregator> aggregator_;
 };
 

@@ -187,10 +187,6 @@ void Filter::describe_step(Explainer& explainer, PlanNode& node) const {
   }
 }
 
-void Prefilter::describe_step(Explainer& explainer, PlanNode& node) const {
-  node = explainer.describe_operator(input);
-}
-
 void Project::describe_step(Explainer& explainer, PlanNode& node) const {
   node = explainer.describe_operator(input);
   for (size_t index = 0; index < outputs.size(); ++index) {

@@ -36,9 +36,6 @@ Candidate plan_functions(const FromItem& item, Planner& planner) {
                                item.has_ordinality ? std::optional(last_variable) : std::nullopt},
                   row_count);
   planner.add_stored_scan(plan, item);
-  if (item.condition) {
-    plan.set_root(Prefilter{std::move(plan.root), split_conjunction(*item.condition)});
-  }
   return plan;
 }
 

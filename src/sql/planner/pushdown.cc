@@ -7,7 +7,6 @@
 #include "sql/planner/conditions.h"
 #include "sql/planner/infallible.h"
 #include "sql/planner/lock_planner.h"
-#include "sql/planner/semi_joins.h"
 
 namespace walshift::sql {
 namespace {
@@ -88,9 +87,8 @@ bool substitute_variables(Expression& condition, const Definitions& definitions)
 
 // What happens to rows between the step that gets a condition and the step that it came from.
 struct SkippedSteps {
-  bool compares_rows = false;   // Grouping, DISTINCT or a window partition.
-  bool removes_rows = false;    // A condition that can fail must not see the removed values.
-  bool ignores_errors = false;  // Unless it is for a Prefilter.
+  bool compares_rows = false;  // Grouping, DISTINCT or a window partition.
+  bool removes_rows = false;   // A condition that can fail must not see the removed values.
 };
 
 // Returns those `conditions` that can be evaluated where `definitions` can.
@@ -102,8 +100,7 @@ Conditions translate_conditions(const Expressions& conditions, const Definitions
     runtime::yield_if_due();
     if (can_copy(*condition) && (!steps.compares_rows || respects_equality(*condition))) {
       Expression copy = *condition;
-      if (substitute_variables(copy, definitions) &&
-          (!steps.removes_rows || steps.ignores_errors || is_infallible(copy)) &&
+      if (substitute_variables(copy, definitions) && (!steps.removes_rows || is_infallible(copy)) &&
           (node_count += count_nodes(copy)) <= kMaxCopiedNodeCount) {
         result.push_back(std::move(copy));
         continue;
@@ -307,96 +304,12 @@ void push_into_item(FromItem& item, Expressions conditions) {
   }
 }
 
-// Sets the condition of the lateral functions of one FROM clause.
-class PrefilterBuilder {
- public:
-  // The rows of `item` that fail a condition have no effect on the result. The planner applies the
-  // `early` ones before any call, and the `late` ones only after this FROM clause or view.
-  void add_item(FromItem& item, Expressions early, Expressions late) {
-    runtime::yield_if_due();
-    if (item.children.empty()) {
-      add_leaf(item, late);
-      return;
-    }
-    if (item.kind == FromKind::kBarrier) {
-      std::ranges::copy(std::exchange(early, {}), std::back_inserter(late));
-    }
-    Conditions projected;
-    if (item.join_kind == JoinKind::kInner) {
-      if (item.condition) {
-        std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(early));
-      }
-      // The computed columns of a view.
-      if (const FromItem& last = item.children.back();
-          item.kind == FromKind::kJoin && last.kind == FromKind::kSubquery && !last.query->from &&
-          is_simple_query(*last.query)) {
-        Expressions conditions = early;
-        std::ranges::copy(late, std::back_inserter(conditions));
-        projected = translate_conditions(
-            conditions, list_early_outputs(*last.query, last.variables), {.ignores_errors = true});
-        std::ranges::copy(list_pointers(projected), std::back_inserter(late));
-      }
-    }
-    for (size_t i = 0; i < item.children.size() && item.join_kind != JoinKind::kFull; ++i) {
-      VariableSet nullable_variables;
-      if (item.is_nullable_child(i)) {
-        collect_variables(item.children[i], nullable_variables);
-      }
-      const auto select_conditions = [&](Expressions conditions) {
-        std::erase_if(conditions, [&](const Expression* each) {
-          return Usage(*each).reads_any(nullable_variables);
-        });
-        return conditions;
-      };
-      add_item(item.children[i], select_conditions(early), select_conditions(late));
-    }
-  }
-
- private:
-  void add_leaf(FromItem& item, const Expressions& late) {
-    const Usage usage(item);
-    VariableSet source_variables;
-    for (const VariableSet& variables : leaf_variables_) {
-      if (usage.reads_any(variables)) {
-        source_variables.insert(variables.begin(), variables.end());
-      }
-    }
-    leaf_variables_.push_back(make_variable_set(item.variables));
-    if (item.kind != FromKind::kFunction || source_variables.empty()) {
-      return;
-    }
-    for (const Expression* condition : late) {
-      if (const Usage condition_usage(*condition);
-          !condition_usage.is_volatile && condition_usage.subqueries.empty() &&
-          condition_usage.expression_size <= kMaxCopiedNodeCount * sizeof(Expression) &&
-          !condition_usage.is_correlated(source_variables)) {
-        append_condition(item.condition, *condition);
-      }
-    }
-  }
-
-  std::vector<VariableSet> leaf_variables_;
-};
-
 }  // namespace
 
 bool has_identical_equal_values(Oid type) {
   using namespace types;
   return !is_float_type(type) && !is_array_type(type) && type != kNumeric && type != kInterval &&
          type != kBpchar && type != kJsonb && type != kRecord;
-}
-
-void add_prefilters(const QueryLevel& level) {
-  bool has_function = false;
-  visit_leaf_items(level.from, [&](const FromItem& item, bool) {
-    has_function |= item.kind == FromKind::kFunction;
-  });
-  if (has_function) {
-    const bool has_late_filter = level.query != nullptr && level.query->late_filter;
-    PrefilterBuilder().add_item(
-        *level.from, level.where != nullptr ? split_conjunction(*level.where) : Expressions(),
-        has_late_filter ? split_conjunction(*level.query->late_filter) : Expressions());
-  }
 }
 
 std::optional<Expression> translate_to_input(const Expression& condition, const FromItem& item,

@@ -11,10 +11,6 @@ bool has_identical_equal_values(Oid type);
 // grouping and into the subqueries of `level`, where it can remove the same rows earlier.
 void push_down_conditions(const QueryLevel& level);
 
-// Copies the conditions of `level` that must follow a view or subquery to the lateral functions in
-// it, which then cannot fail on a row that those conditions reject. See FromItem::condition.
-void add_prefilters(const QueryLevel& level);
-
 // `condition` reads the result of `item`, which `query` computes alone or as an operand. Returns a
 // condition on that query's FROM clause that only rows without an effect on the filtered result
 // fail. It keeps the variables of other items, and can fail on rows that `condition` never sees.

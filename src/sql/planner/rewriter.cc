@@ -477,7 +477,6 @@ BoundStatement rewrite_statement(BoundStatement statement) {
     normalize_conditions(level, statement.variable_types);
     push_down_conditions(level);
     simplify_outer_joins(level);
-    add_prefilters(level);
   });
   for (BoundIndexes* indexes : list_target_indexes(statement)) {
     normalize_indexes(*indexes);

@@ -21,6 +21,7 @@ TEST(FrameAggregatorTest, AddsEachRowAtMostThreeTimes) {
     FrameAggregator aggregator(function, true, [&](Accumulator& accumulator, int64_t index) {
       static_cast<IndexSum&>(accumulator).sum += index;
       ++added_count;
+      return size_t{0};
     });
     for (int64_t begin = 0; begin < kRowCount; ++begin) {
       const int64_t end = std::min(begin + frame_size, kRowCount);
