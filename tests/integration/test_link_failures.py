@@ -361,6 +361,22 @@ def test_statement_that_an_old_node_has_described_is_not_parsed_again(walshift_b
         assert read_final_sql_states(session) == [b"08007"]
 
 
+@pytest.mark.parametrize("is_moved", [False, True])
+@pytest.mark.parametrize("order, later_order, expected", [("MDY", "DMY", b"2024-01-02"),
+                                                          ("DMY", "MDY", b"2024-02-01")])
+def test_new_plan_keeps_the_date_order_of_its_literals(shared_node, proxy, gateway, stack, is_moved,
+                                                       order, later_order, expected):
+    connection = stack.enter_context(gateway.connect())
+    connection.execute(f"SET DateStyle = {order}")
+    connection.pgconn.prepare(b"day", b"SELECT date '01/02/2024'")
+    connection.execute(f"SET DateStyle = {later_order}")
+    if is_moved:
+        move_sessions(proxy, gateway)
+    else:
+        shared_node.execute("ALTER TABLE items ADD remark text")
+    assert connection.pgconn.exec_prepared(b"day", []).get_value(0, 0) == expected
+
+
 def test_recovered_statement_keeps_its_literals(shared_node, proxy, gateway, stack):
     session = RawSession(stack, gateway)
     request = encode_bind(statement="add", result_formats=[1]) + encode_execute() + SYNC

@@ -194,7 +194,7 @@ void ResumeReporter::record_parse_settings(std::string_view statement_name) {
     record_setting(Setting::kSearchPath);
     record_setting(Setting::kRole);  // For "$user" in the path.
   }
-  if (statement->get_literal_zone()) {
+  if (statement->get_literal_settings().zone) {
     record_setting(Setting::kTimeZone);
   }
 }

@@ -61,11 +61,11 @@ void refresh_catalog(Session& session) {
 
 PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
                                      std::span<const Oid> parameter_oids, const Utility* utility,
-                                     std::optional<types::TimeZone> literal_zone)
+                                     const sql::LiteralSettings& literal_settings)
     : root_(statement.root.get()), utility_(utility) {
   check_transaction_state(session);
   if (utility_ == nullptr) {
-    prepare_plan(session, statement, parameter_oids, literal_zone);
+    prepare_plan(session, statement, parameter_oids, literal_settings);
     return;
   }
   utility_size_ = statement.text.size() + sql::measure_tree_size(*root_);
@@ -73,7 +73,7 @@ PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
   utility_parameter_types_.assign(parameter_oids.begin(), parameter_oids.end());
   if (utility_->execute_with_query != nullptr) {
     utility_query_ = prepare_nested_query(session, utility_statement_.root, (*root_)["query"],
-                                          parameter_oids, literal_zone);
+                                          parameter_oids, literal_settings);
     utility_parameter_types_ = utility_query_->get_parameter_types();
   }
   if (utility_->describe != nullptr) {
@@ -100,17 +100,20 @@ PreparedStatementPtr PreparedStatement::prepare_from_template(Session& session,
   if (!sql::Engine::is_plan_current(*prepared->plan, session)) {
     return nullptr;
   }
+  const types::FormatOptions& options = session.get_format_options();
   auto statement = std::make_shared<PreparedStatement>(std::move(prepared->plan), text);
   statement->preparation_time_ = session.get_statement_start_time();
   statement->template_source_ = std::make_unique<TemplateSource>(
-      std::string(text), std::move(prepared->parameters), session.get_format_options().time_zone);
+      std::string(text), std::move(prepared->parameters),
+      sql::LiteralSettings{options.time_zone, options.datetime_style});
   return statement;
 }
 
 // Under another catalog, the literals can have other types and values.
 void PreparedStatement::replace_template(Session& session) {
-  sql::PlanPtr plan = session.get_engine().prepare(
-      session.parse_statements(template_source_->text).at(0), {}, session, template_source_->zone);
+  sql::PlanPtr plan =
+      session.get_engine().prepare(session.parse_statements(template_source_->text).at(0), {},
+                                   session, template_source_->settings);
   sql::check_same_columns(&plan->get_result_columns(), &plan_->get_result_columns());
   plan_ = std::move(plan);
   template_source_.reset();
@@ -120,22 +123,22 @@ void PreparedStatement::replace_template(Session& session) {
 
 std::string PreparedStatement::describe_plan() const {
   return template_source_ ? sql::SavedPlan::describe_source(*plan_, template_source_->text, {},
-                                                            template_source_->zone)
+                                                            template_source_->settings)
                           : sql::SavedPlan::describe_plan(*plan_);
 }
 
 void PreparedStatement::prepare_plan(Session& session, const sql::Statement& statement,
                                      std::span<const Oid> parameter_oids,
-                                     std::optional<types::TimeZone> literal_zone) {
+                                     const sql::LiteralSettings& literal_settings) {
   wait_for_current_state(session);  // Errors and descriptions reveal the catalog.
   preparation_time_ = session.get_statement_start_time();
-  plan_ = session.get_engine().prepare(statement, parameter_oids, session, literal_zone);
+  plan_ = session.get_engine().prepare(statement, parameter_oids, session, literal_settings);
   // Views, defaults and `*` can make a plan much larger than its text suggests.
   if (const size_t size = get_memory_size();
       !session.get_request_memory().try_reserve_for_plan(size)) {
     plan_.reset();
     session.get_request_memory().reserve_for_plan(size);
-    plan_ = session.get_engine().prepare(statement, parameter_oids, session, literal_zone);
+    plan_ = session.get_engine().prepare(statement, parameter_oids, session, literal_settings);
   }
   refresh_plan_properties();
 }
@@ -204,12 +207,12 @@ const std::vector<types::Type>& PreparedStatement::get_parameter_types() const {
   return plan_ && !template_source_ ? plan_->get_parameter_types() : utility_parameter_types_;
 }
 
-std::optional<types::TimeZone> PreparedStatement::get_literal_zone() const {
+sql::LiteralSettings PreparedStatement::get_literal_settings() const {
   if (template_source_) {
-    return template_source_->zone;  // Its plan has parameters instead.
+    return template_source_->settings;  // Its plan has parameters instead.
   }
   const sql::PlanPtr& plan = utility_query_ ? utility_query_->plan_ : plan_;
-  return plan ? plan->get_literal_zone() : std::nullopt;
+  return plan ? plan->get_literal_settings() : sql::LiteralSettings();
 }
 
 const ResultColumns* PreparedStatement::find_result_columns() const {
@@ -482,10 +485,10 @@ void Portal::abort(Error error) {
 PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,
                                           const sql::Node& query,
                                           std::span<const Oid> parameter_oids,
-                                          std::optional<types::TimeZone> literal_zone) {
+                                          const sql::LiteralSettings& literal_settings) {
   // The query has no text of its own, which keeps it out of the plan cache.
   return std::make_shared<PreparedStatement>(session, sql::Statement{NodePtr(parent, &query)},
-                                             parameter_oids, /*utility=*/nullptr, literal_zone);
+                                             parameter_oids, /*utility=*/nullptr, literal_settings);
 }
 
 }  // namespace walshift::server

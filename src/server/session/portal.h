@@ -42,10 +42,10 @@ class PreparedStatement {
  public:
   explicit PreparedStatement(std::span<const Oid> parameter_oids)
       : utility_parameter_types_(parameter_oids.begin(), parameter_oids.end()) {}
-  // `literal_zone`, if set, replaces the session's time zone for the statement's literals.
+  // `literal_settings` override those of the session for the statement's literals.
   PreparedStatement(Session& session, sql::Statement statement,
                     std::span<const Oid> parameter_oids = {}, const Utility* utility = nullptr,
-                    std::optional<types::TimeZone> literal_zone = std::nullopt);
+                    const sql::LiteralSettings& literal_settings = {});
 
   // If `plan` has parameters instead of the literals of a simple query, `text` is that query.
   explicit PreparedStatement(sql::PlanPtr plan, std::string_view text = {});
@@ -66,8 +66,7 @@ class PreparedStatement {
   // Returns the text for pg_stat_activity, which omits anything that can be a password.
   std::string_view get_public_text() const;
   const std::vector<types::Type>& get_parameter_types() const;
-  // Returns the time zone in which the literals were read, if any of them can depend on it.
-  std::optional<types::TimeZone> get_literal_zone() const;
+  sql::LiteralSettings get_literal_settings() const;
 
   // Returns nullptr if the statement returns no rows.
   const ResultColumns* find_result_columns() const;
@@ -102,13 +101,13 @@ class PreparedStatement {
   struct TemplateSource {
     std::string text;
     types::Row literals;
-    types::TimeZone zone;
+    sql::LiteralSettings settings;
   };
 
   void replace_template(Session& session);
   void prepare_plan(Session& session, const sql::Statement& statement,
                     std::span<const Oid> parameter_oids,
-                    std::optional<types::TimeZone> literal_zone);
+                    const sql::LiteralSettings& literal_settings);
   void refresh_plan_properties();
   bool is_prepared_by_current_statement(const Session& session) const;
 
@@ -129,10 +128,10 @@ class PreparedStatement {
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
 
 // Prepares `query`, which is a descendant of `parent`.
-PreparedStatementPtr prepare_nested_query(
-    Session& session, const NodePtr& parent, const sql::Node& query,
-    std::span<const Oid> parameter_oids = {},
-    std::optional<types::TimeZone> literal_zone = std::nullopt);
+PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,
+                                          const sql::Node& query,
+                                          std::span<const Oid> parameter_oids = {},
+                                          const sql::LiteralSettings& literal_settings = {});
 
 // As in a Bind message: empty for text, one element for all columns, or one element per column.
 using Formats = std::vector<protocol::Format>;

@@ -30,7 +30,7 @@ std::string replace_exported_text(std::string_view bytes, std::string_view text)
   ByteWriter writer(result);
   writer.write_fixed(reader.read_fixed<ExportKind>());
   writer.write_fixed(reader.read_fixed<uint64_t>());  // The checksum of the result columns.
-  writer.write_string(reader.read_string());          // The time zone of the literals.
+  writer.write_string(reader.read_string());          // The LiteralSettings.
   reader.read_string();
   writer.write_string(text);
   writer.write_bytes(reader.get_remaining());  // The parameter types.
@@ -138,8 +138,7 @@ std::string StatementRegistry::export_statement(std::string_view name) const {
   writer.write_fixed(kind);
   if (kind == ExportKind::kDescribedText) {
     writer.write_fixed(compute_column_checksum(*entry.statement));
-    const std::optional<types::TimeZone> zone = entry.statement->get_literal_zone();
-    writer.write_string(zone ? zone->get_internal_name() : "");
+    writer.write_string(sql::encode_literal_settings(entry.statement->get_literal_settings()));
   }
   if (!entry.statement) {
     writer.write_bytes(entry.saved_plan->read_description());
@@ -204,10 +203,10 @@ PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_v
   check_execute_depth(++import_depth_);
   protocol::MessageReader reader(bytes);
   std::optional<uint64_t> column_checksum;
-  std::optional<types::TimeZone> literal_zone;
+  sql::LiteralSettings literal_settings;
   if (reader.read_fixed<ExportKind>() == ExportKind::kDescribedText) {
     column_checksum = reader.read_fixed<uint64_t>();
-    literal_zone = sql::decode_literal_zone(reader.read_string());
+    literal_settings = sql::decode_literal_settings(reader.read_string());
   }
   session_.begin_statement();
   std::vector<sql::Statement> parsed = session_.parse_statements(reader.read_string());
@@ -220,7 +219,7 @@ PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_v
   }
   const Utility* utility = find_utility_(*parsed[0].root);
   auto statement = std::make_shared<PreparedStatement>(session_, std::move(parsed[0]),
-                                                       parameter_oids, utility, literal_zone);
+                                                       parameter_oids, utility, literal_settings);
   // A table may have changed, or the cursor or statement that FETCH or EXECUTE names.
   if (column_checksum && *column_checksum != compute_column_checksum(*statement)) {
     sql::throw_changed_columns();

@@ -55,7 +55,7 @@ class StatementRegistry {
   std::string export_types(std::string_view name) const;
 
   // Both add a statement that is prepared when it is first used. With the first, it keeps its
-  // parameter types and its literals' time zone, and gets 0A000 if its result columns have changed.
+  // parameter types and its LiteralSettings, and gets 0A000 if its result columns have changed.
   void add_typed_statement(std::string_view name, std::string_view text,
                            std::string_view exported_types, UtilityFinder find_utility);
   void add_unprepared_statement(std::string_view name, std::string_view text,

@@ -166,7 +166,7 @@ Engine::Engine()
 Engine::~Engine() = default;
 
 PlanPtr Engine::prepare(const Statement& statement, std::span<const Oid> parameter_oids,
-                        SessionContext& session, std::optional<types::TimeZone> literal_zone) {
+                        SessionContext& session, const LiteralSettings& literal_settings) {
   if (is_ddl_statement(*statement.root)) {
     return std::make_shared<DdlPlan>(statement, parameter_oids);
   }
@@ -174,16 +174,16 @@ PlanPtr Engine::prepare(const Statement& statement, std::span<const Oid> paramet
   return acquire_plan(
       statement, parameter_oids,
       plan_cache_->find_plan(statement.text, parameter_oids, session.get_search_path()), session,
-      literal_zone);
+      literal_settings);
 }
 
 PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> parameter_oids,
                              std::shared_ptr<const StatementPlan> plan, SessionContext& session,
-                             std::optional<types::TimeZone> literal_zone) {
+                             const LiteralSettings& literal_settings) {
   const types::FormatOptions& options = session.get_format_options();
-  const types::TimeZone zone = literal_zone.value_or(options.time_zone);
-  while (!plan || plan->get_literal_zone().value_or(zone) != zone ||
-         !plan->is_valid_in(options.datetime_style) || !validate_plan(*plan, session)) {
+  const types::TimeZone zone = literal_settings.zone.value_or(options.time_zone);
+  const types::DatetimeStyle style = literal_settings.style.value_or(options.datetime_style);
+  while (!plan || !plan->is_valid_in(zone, style) || !validate_plan(*plan, session)) {
     const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
     // Roles share the plan, so it checks its names at each execution.
     const CatalogNameResolver object_names(session, /*checks_schema_usage=*/false);
@@ -192,7 +192,7 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
       plan = std::make_unique<const StatementPlan>(
           statement, parameter_oids,
           BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
-                          &object_names, options.enums, zone, options.datetime_style});
+                          &object_names, options.enums, zone, style});
     });
     if (is_cached_by_default(*plan)) {
       plan_cache_->add_plan(plan);
@@ -251,7 +251,7 @@ PlanPtr Engine::restore_plan(SavedPlan& saved, const MemoryReserver& reserve_mem
   reserve_memory(saved.get_parse_size());
   const auto [text, parameter_oids] = saved.read_source();
   const Statement statement = parse_statements(text, [](size_t /*reserved_size*/) {}).at(0);
-  PlanPtr plan = prepare(statement, parameter_oids, session, saved.get_literal_zone());
+  PlanPtr plan = prepare(statement, parameter_oids, session, saved.get_literal_settings());
   saved.replace_plan(plan);
   share_plan(plan);
   return plan;
@@ -368,7 +368,7 @@ const StatementPlan& Engine::begin_execution(PlanPtr& plan, SessionContext& sess
   PlanPtr new_plan = acquire_plan(
       statement, parameter_oids,
       plan_cache_->find_plan(statement.text, parameter_oids, session.get_search_path()), session,
-      old_plan.get_literal_zone());
+      old_plan.get_literal_settings());
   if (is_described) {
     check_same_columns(&new_plan->get_result_columns(), &old_plan.get_result_columns());
   }

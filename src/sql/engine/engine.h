@@ -12,6 +12,7 @@
 #include "sql/cursor.h"
 #include "sql/parser/parser.h"
 #include "sql/virtual_table.h"
+#include "types/datetime_style.h"
 #include "types/time_zone.h"
 
 namespace walshift::transaction {
@@ -27,6 +28,13 @@ class SessionContext;
 class StatementPlan;
 class TextStore;
 
+// The settings under which a statement's literals were read, where they matter. A later plan of the
+// statement must read the literals in the same way.
+struct LiteralSettings {
+  std::optional<types::TimeZone> zone;
+  std::optional<types::DatetimeStyle> style;
+};
+
 // A prepared statement. Shared between sessions, and immutable apart from its memory accounting.
 class Plan {
  public:
@@ -35,8 +43,8 @@ class Plan {
   virtual const Statement& get_statement() const = 0;
   virtual const std::vector<types::Type>& get_parameter_types() const = 0;
   virtual bool is_ddl() const = 0;
-  // If set, the plan serves only statements that were first prepared in this time zone.
-  virtual std::optional<types::TimeZone> get_literal_zone() const { return std::nullopt; }
+  // The plan serves only statements that were first prepared under these settings.
+  virtual LiteralSettings get_literal_settings() const { return {}; }
   // True for SELECT, which may have no columns, and for statements with RETURNING.
   virtual bool returns_rows() const = 0;
   virtual const std::vector<ResultColumn>& get_result_columns() const = 0;
@@ -85,8 +93,7 @@ class Engine {
   // Infers the type of each parameter whose element of `parameter_oids` is missing or 0. Throws
   // 0A000 for any other kind of statement.
   PlanPtr prepare(const Statement& statement, std::span<const Oid> parameter_oids,
-                  SessionContext& session,
-                  std::optional<types::TimeZone> literal_zone = std::nullopt);
+                  SessionContext& session, const LiteralSettings& literal_settings = {});
 
   // Returns a statement that was prepared earlier from exactly `text`, or nullptr.
   std::shared_ptr<const Statement> find_cached_statement(std::string_view text) const;
@@ -153,7 +160,7 @@ class Engine {
   // null.
   PlanPtr acquire_plan(const Statement& statement, std::span<const Oid> parameter_oids,
                        std::shared_ptr<const StatementPlan> plan, SessionContext& session,
-                       std::optional<types::TimeZone> literal_zone = std::nullopt);
+                       const LiteralSettings& literal_settings = {});
   const StatementPlan& begin_execution(PlanPtr& plan, SessionContext& session,
                                        bool is_described = true);
 

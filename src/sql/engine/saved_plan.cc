@@ -20,14 +20,14 @@ uint64_t compute_columns_checksum(const Plan& plan) {
 
 struct Description {
   uint64_t columns_checksum;
-  std::string literal_zone_name;  // Empty if the plan has none.
+  LiteralSettings literal_settings;
   SavedPlan::Source source;
 };
 
 Description decode_description(std::string_view bytes) {
   ByteReader reader(bytes, sql_state::kProtocolViolation);
   Description description{reader.read_fixed<uint64_t>(),
-                          std::string(reader.read_string()),
+                          decode_literal_settings(reader.read_string()),
                           {std::string(reader.read_string())}};
   while (!reader.is_at_end()) {
     description.source.parameter_oids.push_back(static_cast<Oid>(reader.read_varint()));
@@ -37,14 +37,37 @@ Description decode_description(std::string_view bytes) {
 
 }  // namespace
 
-std::optional<types::TimeZone> decode_literal_zone(std::string_view zone_name) {
-  if (zone_name.empty()) {
-    return std::nullopt;
+std::string encode_literal_settings(const LiteralSettings& settings) {
+  std::string bytes(settings.zone ? settings.zone->get_internal_name() : "");
+  if (const auto& style = settings.style; style && *style != types::DatetimeStyle()) {
+    bytes += '\0';
+    bytes += static_cast<char>(style->interval);
+    bytes += types::format_date_style(*style);
   }
-  if (const auto zone = types::TimeZone::find_by_internal_name(std::string(zone_name))) {
-    return zone;
+  return bytes;
+}
+
+LiteralSettings decode_literal_settings(std::string_view bytes) {
+  const std::string zone_name(bytes.substr(0, bytes.find('\0')));
+  LiteralSettings settings;
+  if (!zone_name.empty()) {
+    settings.zone = types::TimeZone::find_by_internal_name(zone_name);
+    if (!settings.zone) {
+      throw Error(sql_state::kProtocolViolation, "time zone \"{}\" not recognized", zone_name);
+    }
   }
-  throw Error(sql_state::kProtocolViolation, "time zone \"{}\" not recognized", zone_name);
+  types::DatetimeStyle style;
+  if (zone_name.size() < bytes.size()) {
+    ByteReader reader(bytes.substr(zone_name.size() + 1), sql_state::kProtocolViolation);
+    style.interval = reader.read_fixed<types::IntervalStyle>();
+    if (style.interval > types::IntervalStyle::kIso8601) {
+      throw Error(sql_state::kProtocolViolation, "invalid IntervalStyle {}",
+                  static_cast<int>(style.interval));
+    }
+    style = types::parse_date_style(reader.get_remaining(), style);
+  }
+  settings.style = style;
+  return settings;
 }
 
 SavedPlan::SavedPlan(const PlanPtr& plan, TextStore& store, transaction::SpillDirectory& directory)
@@ -55,24 +78,24 @@ SavedPlan::SavedPlan(const PlanPtr& plan, TextStore& store, transaction::SpillDi
 SavedPlan::SavedPlan(std::string_view description, TextStore& store,
                      transaction::SpillDirectory& directory)
     : description_(store.add_text(description, directory)) {
-  const auto [columns_checksum, zone_name, source] = decode_description(description);
+  const auto [columns_checksum, literal_settings, source] = decode_description(description);
   columns_checksum_ = columns_checksum;
   parse_size_ = estimate_statement_memory(source.text);
-  literal_zone_ = decode_literal_zone(zone_name);
+  literal_settings_ = literal_settings;
 }
 
 std::string SavedPlan::describe_plan(const Plan& plan) {
   return describe_source(plan, plan.get_statement().text, plan.get_parameter_types(),
-                         plan.get_literal_zone());
+                         plan.get_literal_settings());
 }
 
 std::string SavedPlan::describe_source(const Plan& plan, std::string_view text,
                                        std::span<const types::Type> parameter_types,
-                                       std::optional<types::TimeZone> literal_zone) {
+                                       const LiteralSettings& literal_settings) {
   std::string bytes;
   ByteWriter writer(bytes);
   writer.write_fixed(compute_columns_checksum(plan));
-  writer.write_string(literal_zone ? literal_zone->get_internal_name() : "");
+  writer.write_string(encode_literal_settings(literal_settings));
   writer.write_string(text);
   for (const types::Type& type : parameter_types) {
     writer.write_varint(type.oid);

@@ -5,8 +5,10 @@
 
 namespace walshift::sql {
 
-// Returns nullopt if `zone_name` is empty. Throws 08P01 if it is not an internal name.
-std::optional<types::TimeZone> decode_literal_zone(std::string_view zone_name);
+// For the default style, the encoding is the zone's name alone, which release 0.3.0 reads too. The
+// decoder throws 08P01.
+std::string encode_literal_settings(const LiteralSettings& settings);
+LiteralSettings decode_literal_settings(std::string_view bytes);
 
 // What a prepared statement keeps instead of a plan that is not resident: enough to make the plan
 // again. Not thread-safe.
@@ -26,7 +28,7 @@ class SavedPlan {
   // For a statement with the result columns of `plan`.
   static std::string describe_source(const Plan& plan, std::string_view text,
                                      std::span<const types::Type> parameter_types,
-                                     std::optional<types::TimeZone> literal_zone);
+                                     const LiteralSettings& literal_settings);
   std::string read_description() const { return TextStore::read_text(*description_); }
 
   // Returns null unless the plan cache or a session still has the plan.
@@ -36,7 +38,7 @@ class SavedPlan {
 
   // Returns estimate_statement_memory of the text.
   size_t get_parse_size() const { return parse_size_; }
-  std::optional<types::TimeZone> get_literal_zone() const { return literal_zone_; }
+  LiteralSettings get_literal_settings() const { return literal_settings_; }
 
   // Throws 0A000 if `plan` has other result columns.
   void replace_plan(const PlanPtr& plan);
@@ -45,7 +47,7 @@ class SavedPlan {
   std::weak_ptr<const Plan> plan_;
   uint64_t columns_checksum_;
   size_t parse_size_;
-  std::optional<types::TimeZone> literal_zone_;
+  LiteralSettings literal_settings_;
   TextStore::EntryPtr description_;
 };
 

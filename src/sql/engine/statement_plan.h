@@ -41,10 +41,13 @@ class StatementPlan final : public Plan {
   bool is_current(SessionContext& session) const;
 
   bool needs_literals() const { return bound_.needs_literals; }
-  std::optional<types::TimeZone> get_literal_zone() const override { return bound_.literal_zone; }
+  LiteralSettings get_literal_settings() const override {
+    return {bound_.literal_zone, bound_.literal_style};
+  }
 
-  bool is_valid_in(types::DatetimeStyle style) const {
-    return bound_.literal_style.value_or(style) == style;
+  bool is_valid_in(types::TimeZone zone, types::DatetimeStyle style) const {
+    return bound_.literal_zone.value_or(zone) == zone &&
+           bound_.literal_style.value_or(style) == style;
   }
 
   // True if the statement writes or locks rows.
