@@ -102,10 +102,22 @@ class PreviousBackup {
     }
   }
 
-  std::string format_backup_command() const {
-    return fingerprints_.empty()
-               ? "WALSHIFT_BACKUP"
-               : fmt::format("WALSHIFT_BACKUP (known_files '{}')", fmt::join(fingerprints_, ","));
+  // Asks the node for the files that this backup lacks.
+  void request_files(SqlConnection& connection) const {
+    const std::string command =
+        fingerprints_.empty()
+            ? "WALSHIFT_BACKUP"
+            : fmt::format("WALSHIFT_BACKUP (known_files '{}')", fmt::join(fingerprints_, ","));
+    try {
+      connection.execute_query(command.c_str());
+    } catch (const Error& error) {
+      if (error.get_message().starts_with("syntax error at or near \"(known_files\"")) {
+        throw Error(sql_state::kFeatureNotSupported,
+                    "the node runs a release without incremental backups")
+            .with_hint("Upgrade it, or omit --previous-backup.");
+      }
+      throw;
+    }
   }
 
   // Throws before the download what link_omitted_files would throw after it.
@@ -190,7 +202,7 @@ void create_backup(const std::string& dsn, const Path& output_directory,
   connection.execute_query("SET statement_timeout = 0");
   const BackupContents contents = write_backup(output_directory, [&] {
     previous.check_hard_links(output_directory);
-    connection.execute_query(previous.format_backup_command().c_str());
+    previous.request_files(connection);
     BackupContents copy{download_seed(connection, output_directory),
                         previous.link_omitted_files(output_directory)};
     node::check_recovery_files(output_directory);  // A source of release 0.2.0 does not.

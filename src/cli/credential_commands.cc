@@ -4,6 +4,7 @@
 
 #include "cli/cluster_status.h"
 #include "cli/directory_guards.h"
+#include "common/format_version.h"
 #include "runtime/certificate.h"
 #include "server/http/credentials.h"
 #include "server/settings/credential_files.h"
@@ -130,6 +131,15 @@ class Certificates final : public Credential {
   const Path next_directory_ = directory_ / "next";
 };
 
+void check_reloadable(const NodeLayout& node, const Json& entry) {
+  if (entry["role"] != "down" &&
+      entry.value("supported_version", kFormatVersion1) < kFormatVersion4) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "{} runs a release that cannot reload its credentials", node.get_qualified_name())
+        .with_hint("Upgrade all nodes first.");
+  }
+}
+
 // One cluster's credentials, with the data directory locked.
 class Rotation {
  public:
@@ -137,6 +147,10 @@ class Rotation {
       : nodes_(select_one_cluster(load_nodes(data_directory), cluster_name)),
         lock_(data_directory) {
     check_file_owners(nodes_);
+    const Json status = fetch_status(nodes_);
+    for (const NodeLayout& member : nodes_) {
+      check_reloadable(member, get_node_entry(status, member));
+    }
     const NodeLayout& node = nodes_.front();
     // Without this file, the token would change with the peer secret.
     server::create_monitoring_token_file(node.configuration);
@@ -211,6 +225,7 @@ void reload_node(const NodeLayout& node, const Json& entry) {
   if (entry["role"] == "down") {
     throw Error(sql_state::kConnectionFailure, "{}", entry.value("error", ""));
   }
+  check_reloadable(node, entry);
   const std::string target = "/reload";
   const server::HttpResponse response = send_node_request(
       node, {"POST", target, server::sign_request(node.configuration, target, entry["term"])},

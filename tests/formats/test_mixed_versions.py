@@ -3,8 +3,9 @@
 import psycopg
 import pytest
 
-from harness.system import run_command, wait_until
+from harness.system import CommandError, run_command, wait_until
 from tests.conftest import run_cluster
+from tests.integration.archive_support import create_backup
 from tests.integration.test_external_values import (CHANGES, CREATE_TABLE, create_slot,
                                                     format_insert, read_digests, replay_slot)
 from tests.releases import get_release_binary
@@ -21,6 +22,7 @@ VERSION_4_STATEMENTS = {
     "new publication": "CREATE PUBLICATION other WITH (publish_generated_columns = stored)",
     "altered publication": "ALTER PUBLICATION feed SET (publish_generated_columns = stored)",
     "cluster setting": "SELECT walshift_set_cluster_setting('max_slot_wal_keep_size', '50GB')",
+    "snapshot": "SELECT pg_current_snapshot()",
     "subscription": "CREATE SUBSCRIPTION source CONNECTION '{dsn}' PUBLICATION feed "
                     "WITH (connect = false)",
     "function in a default": "ALTER TABLE items ALTER label SET DEFAULT sha224('')",
@@ -28,7 +30,7 @@ VERSION_4_STATEMENTS = {
     "function in an index": "CREATE INDEX ON items (sha384(label))",
     "function in a view": "CREATE VIEW tiles AS SELECT ntile(2) OVER (ORDER BY id) FROM items",
     "function in a row filter":
-        "ALTER PUBLICATION feed SET TABLE items WHERE (sha224(id::text::bytea) > 'a')",
+        "ALTER PUBLICATION feed SET TABLE items WHERE (sha224(label) > 'a')",
     "type in a check": "ALTER TABLE items ADD CHECK ('(0,1)'::tid IS NOT NULL)",
 }
 # New syntax and new code paths whose records have the previous format.
@@ -87,7 +89,35 @@ def test_new_feature_is_refused(shared_primary, name):
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState,
                        match="needs? cluster version 4") as refusal:
         shared_primary.execute(format_statement(name, shared_primary))
-    assert "Upgrade all nodes" in refusal.value.diag.message_hint
+    assert refusal.value.diag.message_hint.startswith("Upgrade ")
+
+
+def test_no_new_function_can_be_stored(shared_primary):
+    query = ("SELECT proname, proargtypes::oid[]::regtype[]::text[] FROM pg_proc "
+             "WHERE proname !~ '^injection_points_'")
+    old_names = {name for name, _ in shared_primary.cluster.get_standbys()[0].execute(query)}
+    calls = [f"{name}({', '.join(f'NULL::{type_name}' for type_name in type_names)})"
+             for name, type_names in shared_primary.execute(query) if name not in old_names]
+    assert "sha224(NULL::bytea)" in calls
+    for call in calls:
+        with pytest.raises(psycopg.Error) as refusal:
+            shared_primary.execute(f"CREATE VIEW calls AS SELECT 1 FROM {call}")
+        # The other refusals are those of an extension's functions, and of side effects in a view.
+        assert refusal.value.sqlstate in {"55000", "42883", "0A000"}, call
+
+
+@pytest.mark.parametrize("arguments", [["reload"], ["rotate", "--prepare=password"]], ids=str)
+def test_new_cluster_command_is_refused(shared_primary, arguments):
+    result = shared_primary.cluster.run_command(*arguments, check=False)
+    assert result.returncode == 1 and "runs a release that cannot reload" in result.stderr
+
+
+def test_incremental_backup_of_an_old_node_is_refused(shared_primary, tmp_path):
+    node = shared_primary.cluster.get_standbys()[0]
+    previous_directory = create_backup(node, tmp_path / "full")
+    with pytest.raises(CommandError, match="runs a release without incremental backups"):
+        create_backup(node, tmp_path / "incremental", "--previous-backup", previous_directory)
+    assert not (tmp_path / "incremental").exists()
 
 
 def test_new_features_work_after_the_upgrade(old_cluster, walshift_binary):
