@@ -10,6 +10,8 @@ from tests.integration.test_limits import MIB, repeat_text, run_node
 
 SOURCE = "(SELECT repeat('x', 3000000) AS x OFFSET 0) s"
 COPIES = repeat_text("x", 100)
+STORED_SOURCE = (f"CREATE TABLE wide (x text, {repeat_text('c{} text', 100)});"
+                 f"INSERT INTO wide SELECT x FROM {SOURCE};")
 
 
 def nest_windows(calls, depth):
@@ -43,6 +45,9 @@ STATEMENTS = {
     "updated row": f"CREATE TABLE wide (note text, {repeat_text('c{} text', 100)});"
                    "INSERT INTO wide VALUES (repeat('n', 9000));"
                    f"UPDATE wide SET {repeat_text('c{} = x', 100)} FROM {SOURCE}",
+    "inserted external values": f"{STORED_SOURCE} INSERT INTO wide SELECT {COPIES} FROM wide",
+    "updated external values": f"{STORED_SOURCE} UPDATE wide SET {repeat_text('c{} = x', 100)}",
+    "returned external values": f"{STORED_SOURCE} DELETE FROM wide RETURNING {COPIES}",
     "returned row": f"CREATE TABLE narrow (x text); INSERT INTO narrow SELECT x FROM {SOURCE}"
                     f" RETURNING {COPIES}",
     "sorted row": f"SELECT {COPIES} FROM {SOURCE}, generate_series(1, 2)"
