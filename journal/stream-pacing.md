@@ -15,6 +15,8 @@ Only senders decide, so WAL, acknowledgments and elections are unchanged (08b9b4
 - A standby with consumers or slot requests asks for 1 ms, which passes up a cascade.
 - Bursts of 8 updates are free, so occasional commits are not delayed. Neither is a backlog of 128 KiB, nor
   anything during a transfer or a change of membership, or while direct standbys cannot form a quorum.
+- A paced standby is routinely behind the commit LSN of a heartbeat. That counted as a backlog, which on a full
+  disk permits pausing a needed stream and discarding slots' WAL. A backlog now begins at 256 KiB.
 
 Choosing the quorum by whose acknowledgment advances the commit LSN was rejected on paper: a delayed standby
 rarely wins, however fast it is. Each stream measures the time from send to acknowledgment instead. When a

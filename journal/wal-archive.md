@@ -43,3 +43,8 @@ A restore gives the data to one node, and the others were assumed to reseed. The
 refused to send a seed before its first commit, which needed one of them. Earlier tests had under
 16 MiB of WAL, which the peers simply streamed from the start. Any larger restore into several nodes
 hung, and so did `force-primary` with empty peers. A primary now always sends a seed.
+
+Two more came from comparing the code with the kernel's behavior. An unmounted volume looks like a missing
+directory, which the writer created on the underlying disk; it must now exist. And a file is visible from its
+rename on, so the round after a failed directory sync counted it as archived. Ancestors were synced only by the
+call that created them, with the same effect. Now every write and every adoption syncs all three directories.

@@ -15,12 +15,17 @@ The limit counts the present WAL as free, so it does not oscillate, and it falls
 starts at the checkpoint or the oldest slot, and a seed at most 4 GiB earlier, unless an archive needs
 more.
 
-**A standby can fill its own disk** by receiving a backlog faster than it applies it. At its limit it
-pauses the stream. Pausing always would delay the moment at which it can join a commit quorum.
+**A standby can fill its own disk** by receiving a backlog faster than it applies it. The first design paused
+the stream whenever 64 MiB were unapplied at the retention limit. It ignored that commits can need the node, so
+the bounded pause of release 0.3.0 replaced it. A report of usable space each second gave way likewise to that
+release's, which is part of each acknowledgment.
 
-**Members report their usable space each second**, outside the consensus messages, which are on the
-commit path. A large transaction checks every reachable standby after each 4 MiB, and counts chunks that
-the report does not include twice more. An absent standby is ignored, or it would block bulk work.
+**A working archive must not lose WAL to a small disk.** A standby with 100 MiB and a backlog of 200 MB, and a
+primary with 150 MiB and a burst of 200 MB, each left a gap in a healthy archive. A round waited 2 or 4 s however
+much WAL was pending, and retention fell to its minimum as soon as the free space dipped below the reserve, where a
+standby that catches up routinely is. Now the archive's limit falls gradually, a round starts when a quarter of it
+is pending, and a standby with as large a backlog pauses at that point. Pausing a standby that keeps up was
+rejected on paper: a slow archive would then delay commits.
 
 **The scan reads table files with direct I/O.** A cached page hides a bad block, and evicting pages
 would cool the working set. RocksDB's `VerifyChecksum` pins all files for a whole pass, three days at

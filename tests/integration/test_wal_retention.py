@@ -11,9 +11,11 @@ from harness.cluster import REPOSITORY
 from harness.program import MISSED_TARGET_STATUS
 from harness.system import run_command, wait_until
 from tests.integration.archive_support import (change_setting, create_backup, force_primary,
-                                               get_oldest_lsn, read_metric, restore_cluster,
-                                               write_wal)
-from tests.integration.slot_support import hold_injection_point
+                                               get_oldest_lsn, get_problem_codes, read_metric,
+                                               restore_cluster, write_wal)
+from tests.integration.slot_support import create_slot, hold_injection_point
+from tests.integration.test_exhausted_resources import (start_with_small_standby,
+                                                        wait_for_applied_lsn)
 
 KEEP_SIZE = "walshift_peer_wal_keep_bytes"
 
@@ -70,17 +72,18 @@ def test_large_transaction_needs_space_on_each_running_standby(start_cluster):
     cluster = start_cluster(3, {"transaction_spill_threshold": "1MB"})
     primary, _, standby = cluster.nodes
     primary.execute("CREATE TABLE items (body text)")
+    create_slot(primary, "orders")
 
     def try_large_insert():
         primary.execute("TRUNCATE items")
         try:
             primary.execute("INSERT INTO items SELECT repeat('x', 1000) "
-                            "FROM generate_series(1, 5000)")
+                            "FROM generate_series(1, 25000)")
         except psycopg.errors.DiskFull as error:
             return str(error)
 
     with hold_injection_point(standby, "disk_full"):
-        assert f'standby "{standby.name}"' in wait_until(try_large_insert, "the refusal")
+        assert "space on node 3" in wait_until(try_large_insert, "the refusal")
         primary.execute("INSERT INTO items VALUES ('small')")
         cluster.wait_for_replay()
         assert standby.execute("SELECT body FROM items") == [("small",)]
@@ -89,20 +92,20 @@ def test_large_transaction_needs_space_on_each_running_standby(start_cluster):
 
 
 def test_standby_without_space_receives_wal_no_faster_than_it_applies(start_cluster):
-    cluster = start_cluster(3)
-    primary, _, standby = cluster.nodes
-
-    def is_standby_paused():
-        write_wal(primary, 16)
-        return cluster.get_wal_lsn() - read_metric(
-            standby, "walshift_wal_flush_lsn_bytes") > 48 << 20
-
-    with (hold_injection_point(standby, "disk_full"),
-          hold_injection_point(standby, "replay_before_slot") as wait_for_hits):
-        primary.execute("SELECT pg_create_logical_replication_slot('search', 'pgoutput')")
+    primary, standby = start_with_small_standby(start_cluster)
+    with hold_injection_point(standby, "replay_before_slot") as wait_for_hits:
+        create_slot(primary, "orders")
         wait_for_hits()
-        assert any(is_standby_paused() for _ in range(20))
-    cluster.wait_for_replay()
+        primary.execute("SELECT pg_drop_replication_slot('orders')")
+        standby.pause()
+        write_wal(primary, 130)
+        start_lsn = get_oldest_lsn(primary)
+        standby.resume()
+        wait_until(lambda: read_metric(standby, "walshift_wal_flush_lsn_bytes")
+                   > start_lsn + (64 << 20), "the backlog")
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: "disk_full" in get_problem_codes(standby), "a full disk", 2)
+    wait_for_applied_lsn(standby, primary.cluster.get_wal_lsn())
     assert "reseeding" not in standby.read_log()
 
 
