@@ -1,9 +1,9 @@
 """Partial, expression and descending indexes return what a table scan returns."""
 
 import random
+import re
 
 import pytest
-from psycopg import errors
 
 KEYS = ["a", "b", "(a + b)", "abs(a - 2)", "coalesce(b, 0)"]
 ORDERS = ["", "DESC", "NULLS FIRST", "DESC NULLS LAST"]
@@ -53,16 +53,13 @@ def test_queries_match_a_table_without_indexes(connection):
     ("(name DESC, id)", "ORDER BY name DESC, id LIMIT 1"),
 ])
 def test_planner_uses_the_index(connection, definition, clauses):
-    """Only a scan that skips the first row avoids a value below the sequence's minimum."""
-    # No other condition is cheaper than the volatile one, so it stays the first.
-    query = f"SELECT id FROM items WHERE setval('steps', step) IS NOT NULL {clauses}"
-    connection.execute("""
-        DROP TABLE IF EXISTS items; CREATE SEQUENCE IF NOT EXISTS steps;
-        CREATE TABLE items (id int PRIMARY KEY, name text, amount int, step bigint);
-        INSERT INTO items VALUES (1, 'A', 0, 0), (2, 'B', 1, 1)""")
-    with pytest.raises(errors.NumericValueOutOfRange):
-        connection.execute(query)
-    connection.execute(f"CREATE INDEX ON items {definition}")
+    query = f"SELECT id FROM items WHERE true {clauses}"
+    connection.execute(f"""
+        DROP TABLE IF EXISTS items; CREATE TABLE items (id int PRIMARY KEY, name text, amount int);
+        INSERT INTO items VALUES (1, 'A', 0), (2, 'B', 1);
+        CREATE INDEX items_tested ON items {definition}""")
+    plan = str(connection.execute(f"EXPLAIN ANALYZE {query}").fetchall())
+    assert re.search(r"Scan using items_tested [^']*rows=1.00 loops=1", plan), plan
     assert connection.execute(query).fetchall() == [(2,)]
 
 

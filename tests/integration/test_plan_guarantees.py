@@ -14,7 +14,8 @@ SCHEMA = f"""
     INSERT INTO queues SELECT n, 'number', n % 2 FROM generate_series(1, 10) n;
     INSERT INTO events SELECT n, n % 5 + 1, 'number', n FROM generate_series(1, {EVENT_COUNT}) n;
     INSERT INTO events VALUES (0, NULL, 'name', 'x');
-    CREATE VIEW numbers AS SELECT * FROM events, abs(reference::int) WHERE id >= 0"""
+    CREATE VIEW numbers AS SELECT * FROM events, abs(reference::int) WHERE id >= 0;
+    CREATE VIEW measured_numbers AS SELECT length(kind) AS kind_length FROM numbers"""
 CALL = "LATERAL abs(nextval('calls') + 0 * q.id) c"
 LOCKED_EVENT = "(SELECT id FROM events WHERE queue_id = 1 ORDER BY id LIMIT 1 FOR UPDATE)"
 
@@ -87,6 +88,7 @@ def test_locking_subquery_is_not_repeated(session, clause):
     ("queues q LEFT JOIN events e ON q.divisor <> 0 AND e.id = 1 / q.divisor WHERE q.id = 2", 1),
     ("(SELECT * FROM events, abs(reference::int)) s WHERE length(kind) = 6", EVENT_COUNT),
     ("numbers WHERE length(kind) = 6", EVENT_COUNT),
+    ("measured_numbers WHERE kind_length = 6", EVENT_COUNT),
     ("(TABLE numbers UNION ALL TABLE numbers) s WHERE length(kind) = 6", 2 * EVENT_COUNT),
     ("queues q JOIN events e ON (q.divisor <> 0 AND e.id = 1 / q.divisor) OR e.id = -q.id", 5),
     ("queues q WHERE EXISTS (SELECT FROM events e WHERE e.kind = q.kind"

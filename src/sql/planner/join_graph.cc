@@ -5,6 +5,7 @@
 #include "sql/binder/expression_builder.h"
 #include "sql/functions/function.h"
 #include "sql/planner/infallible.h"
+#include "sql/planner/prefilters.h"
 
 namespace walshift::sql {
 namespace {
@@ -30,6 +31,11 @@ class GraphBuilder {
     }
     conjuncts_ = merge_conjuncts(std::move(conjuncts_), std::move(where_conjuncts));
     derive_constants();
+    for (const FromItem* item : items) {
+      if (item->kind == FromKind::kJoin) {
+        add_computed_column_prefilters(conjuncts_, *item, planner_);
+      }
+    }
     for (JoinInput& input : graph_.inputs) {
       find_predecessors(input);
     }

@@ -12,4 +12,7 @@ namespace walshift::sql {
 void add_prefilter(Conjuncts& conjuncts, const Expression& condition, const FromItem& from,
                    Planner& planner);
 
+// Likewise for those of `conjuncts` that read a column that a view in `join` computes.
+void add_computed_column_prefilters(Conjuncts& conjuncts, const FromItem& join, Planner& planner);
+
 }  // namespace walshift::sql
