@@ -162,6 +162,7 @@ const StatementView& Visibility::prepare_read() {
   if (use_snapshot().lsn < view_.dependency_lsn && !is_snapshot_fixed_) {
     const PrimaryState& state = context_.get_primary_state();
     state.wait_until_visible(view_.dependency_lsn);
+    runtime::pause_at_injection_point("read_before_snapshot_advance");
     SnapshotPtr snapshot = database_.get_snapshot();
     if (snapshot->catalog != committed_catalog_) {
       state.check_not_superseded(snapshot->lsn);  // The plan relies on its table locks.

@@ -114,14 +114,30 @@ def test_current_lsn_includes_what_a_standby_has_replayed(replicas):
 
 
 @pytest.mark.parametrize("query", ["TABLE revisions",
-                                   "UPDATE revisions SET number = number RETURNING number",
-                                   "WITH a AS (DELETE FROM revisions RETURNING number) TABLE a",
-                                   "WITH a AS (DELETE FROM revisions) SELECT"])
+                                   "UPDATE revisions SET number = number RETURNING number"])
 def test_rows_do_not_precede_the_revoke_of_their_transaction(replicas, query):
     replicas[0].execute("GRANT ALL ON revisions TO analyst")
     with apply_on_standby_first(replicas, "REVOKE ALL ON revisions FROM analyst") as reader:
         with pytest.raises(psycopg.errors.InsufficientPrivilege):
             reader.execute(f"SET ROLE analyst; {query}")
+
+
+@pytest.mark.parametrize("query", [
+    "WITH a AS (DELETE FROM secrets RETURNING body) TABLE a",
+    "WITH a AS (DELETE FROM secrets RETURNING body) INSERT INTO secrets TABLE a RETURNING body"])
+def test_write_in_with_returns_no_row_from_after_a_revoke(replicas, query):
+    primary = replicas[0]
+    primary.execute("DROP TABLE IF EXISTS secrets; CREATE TABLE secrets (body text);"
+                    "GRANT ALL ON secrets TO analyst")
+    with primary.connect() as reader, primary.connect() as revoker:
+        reader.execute("SET ROLE analyst")
+        revoker.execute("BEGIN; REVOKE ALL ON secrets FROM analyst;"
+                        "INSERT INTO secrets VALUES ('hidden')")
+        with hold_injection_point(primary, "read_before_snapshot_advance"):
+            with apply_on_standby_first(replicas, "SELECT"):
+                reader.pgconn.send_query(query.encode())
+            revoker.execute("COMMIT")
+        assert list(iter(reader.pgconn.get_result, None))[0].ntuples == 0
 
 
 def test_primary_without_a_lease_describes_no_old_columns(start_cluster):
