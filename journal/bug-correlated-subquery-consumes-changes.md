@@ -17,3 +17,5 @@ that receives an argument from its direct parent, which is when PostgreSQL disca
 
 **Cost.** Such a function is read to its end before its first row is used. One that is scanned only once still
 streams. The functions of one `ROWS FROM` are stored together, where PostgreSQL stores each by itself.
+
+[slot-consumption.md](slot-consumption.md) replaces this with a refusal, and names the current tests.

@@ -17,3 +17,5 @@ join condition excludes.
 **Cost.** Such a join cannot start with a table that has a better index. An item that reads two tables which
 only a third one connects, or the right side of a `LEFT JOIN`, still runs for each joined row, as it can in
 PostgreSQL.
+
+[slot-consumption.md](slot-consumption.md) replaces this with a refusal, and names the current tests.

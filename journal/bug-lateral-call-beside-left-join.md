@@ -77,3 +77,5 @@ These are the slots that PostgreSQL 18 consumed with its default planner setting
 Two aliases of `pg_replication_slots` that each have a call, joined on `plugin` with one and two slots, repeat a
 call in PostgreSQL too. Each system returned 9 of 18 rows for one order of the aliases, and all for the other,
 though not for the same order. That form is unchanged.
+
+[slot-consumption.md](slot-consumption.md) replaces this with a refusal, and names the current tests.

@@ -25,3 +25,5 @@ clock or a WAL position, such as `pg_current_wal_lsn()`
 
 Any other volatile condition can neither run twice nor see a view's hidden rows, so no plan is safe. It gets 0A000
 if it would select the slots (`test_volatile_condition_outside_a_view_consumes_no_slot`). PostgreSQL runs it first.
+
+[slot-consumption.md](slot-consumption.md) replaces this with a refusal, and names the current tests.

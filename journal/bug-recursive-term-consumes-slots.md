@@ -7,3 +7,5 @@ slots, and returned only the first one's changes. Without the view, the query is
 Likely cause: a join with the working table does not limit the view's calls.
 
 The bug is open. No fix has been tried, and it has no test.
+
+[slot-consumption.md](slot-consumption.md) replaces this with a refusal, and names the current tests.

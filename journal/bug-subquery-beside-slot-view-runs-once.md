@@ -13,3 +13,5 @@ Test: `test_volatile_subquery_beside_a_view_runs_for_each_outer_row` in `tests/i
 Open: an independent tester of this fix (a model) found that the subquery now also runs again in a plain `EXISTS` or
 `LATERAL`, as in 0.2.0 but not in PostgreSQL. `find_owner` lacks the exception of `is_merged_query`. The fix stays,
 because duplicate values are worse.
+
+[slot-consumption.md](slot-consumption.md) replaces this with a refusal, and names the current tests.

@@ -23,3 +23,5 @@ That a volatile condition skips the rows which a join removes is deliberate. Run
 does, was the cause of this bug.
 
 `test_volatile_condition_runs_for_rows_that_a_join_removes` in `tests/known_issues` shows the difference.
+
+[slot-consumption.md](slot-consumption.md) replaces this with a refusal, and names the current tests.

@@ -96,9 +96,10 @@ LATERAL_CALLS = [
           "slot_name IN (SELECT slot FROM routes)",
           "EXISTS (SELECT FROM routes WHERE slot = slot_name FOR UPDATE)")),
     f"SELECT FROM {SLOTS} LEFT JOIN {CHANGES} c ON slot_name LIKE 'f%' WHERE {EVENT} OR false",
-    f"SELECT FROM routes r JOIN {SLOTS} ON slot = slot_name, {CHANGES} c WHERE {EVENT}",
-    f"SELECT FROM {SLOTS} LEFT JOIN routes r ON slot = slot_name, {CHANGES} c"
-    f" WHERE coalesce(team, '') <> '' AND {EVENT}",
+    f"SELECT FROM {SLOTS}, upper(slot_name) u, pg_logical_slot_get_changes(lower(u), NULL, NULL)"
+    f" WHERE u LIKE 'F%' AND {EVENT}",
+    f"SELECT FROM {SLOTS}, LATERAL (SELECT upper(slot_name) u) p, {CHANGES}"
+    f" WHERE u LIKE 'F%' AND {EVENT}",
     f"SELECT FROM {SLOTS} CROSS JOIN {CHANGES} c JOIN routes r ON {MATCH} WHERE slot_name = 'feed'",
     f"SELECT FROM {SLOTS} CROSS JOIN {CHANGES} c LEFT JOIN LATERAL upper(data) ON true"
     f" WHERE slot_name LIKE 'f%' AND {EVENT}",
@@ -149,6 +150,8 @@ REFUSED_CALLS = [
     f"SELECT FROM {SLOTS}, {CHANGES} c, pg_replication_slots t,"
     " pg_logical_slot_get_changes(t.slot_name, NULL, NULL) d WHERE c.data = d.data",
     # The call could run repeatedly.
+    f"SELECT FROM routes JOIN {SLOTS} ON slot = slot_name, {CHANGES}",
+    f"SELECT FROM {SLOTS} LEFT JOIN routes ON slot = slot_name, {CHANGES}",
     f"SELECT (SELECT count(*) FROM {CHANGES}) FROM {SLOTS}",
     f"SELECT (SELECT count(*) FROM {FEED} c WHERE {MATCH}) FROM routes r",
     f"SELECT FROM routes r WHERE EXISTS (SELECT FROM {FEED} c WHERE {MATCH})",
@@ -265,7 +268,7 @@ def test_lock_recheck_keeps_the_consumed_rows(shared_node, backlog, statement):
     *((clauses, ["other"]) for clauses in [
         f"{SLOTS} LEFT JOIN {DROP} ON true WHERE slot_name = 'feed' OR random() > 1",
         f"{SLOTS}, LATERAL (SELECT {DROP}) d WHERE slot_name LIKE 'f%'",
-        f"{SLOTS} JOIN routes ON slot = slot_name, {DROP} WHERE name = 'e1'",
+        f"{SLOTS}, {DROP} WHERE slot_name IN (SELECT slot FROM routes)",
         f"(SELECT slot_name, {DROP} FROM {SLOTS}) d WHERE slot_name LIKE 'f%'"]),
     *((clauses.format(drop=f"{DROP}::text = ''"), ["other"]) for clauses in [
         f"routes JOIN {SLOTS} ON slot = slot_name WHERE slot = 'feed' AND name = 'e1' AND {{drop}}",
@@ -294,6 +297,7 @@ def test_destructive_call_before_its_filter_is_refused(backlog, call):
     rows = f"{SLOTS} CROSS JOIN {call}"
     for statement in [
             f"SELECT FROM {rows} JOIN routes ON slot = slot_name",
+            f"SELECT FROM {SLOTS} JOIN routes ON slot = slot_name, {call}",
             f"SELECT FROM {rows} LEFT JOIN routes ON slot = slot_name WHERE slot IS NULL",
             f"SELECT FROM {rows} RIGHT JOIN routes ON slot = slot_name",
             f"SELECT FROM {SLOTS} LEFT JOIN {call} ON true JOIN routes ON slot = slot_name",

@@ -1,6 +1,5 @@
 #include "sql/planner/effect_check.h"
 
-#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <set>
@@ -44,56 +43,45 @@ class JoinList {
     add_item(from);
     add_condition(where);
     for (size_t index = 0; index < items_.size(); ++index) {
-      links_.push_back({find_indexes(Usage(*items_[index])), /*is_volatile=*/false});
-      links_.back().indexes.insert(index);
+      links_.push_back(find_indexes(Usage(*items_[index])));
+      links_.back().insert(index);
     }
     for (const Expression* conjunct : conjuncts_) {
-      const Usage usage(*conjunct);
-      links_.push_back({find_indexes(usage), usage.is_volatile});
+      links_.push_back(find_indexes(Usage(*conjunct)));
     }
   }
 
   const std::vector<const FromItem*>& get_items() const { return items_; }
   const Expressions& get_conjuncts() const { return conjuncts_; }
-  bool is_lateral(size_t index) const { return links_[index].indexes.size() > 1; }
+  bool is_lateral(size_t index) const { return links_[index].size() > 1; }
 
-  // True if the planner applies everything that selects the arguments of the lateral item `index`
-  // before it runs that item. See GraphBuilder::order_side_effects.
-  bool selects_arguments_first(size_t index) const {
-    std::vector<const Link*> earlier_links;
-    for (const Link& link : links_) {
-      if (link.indexes.empty() || *link.indexes.begin() >= index || &link == &links_[index]) {
-        continue;
-      }
-      if (*link.indexes.rbegin() >= index) {
+  // True if the earlier items only supply the arguments of the lateral item `index`. A join with
+  // any other could repeat a slot's name, and only the first call would get its changes.
+  bool reads_earlier_items(size_t index) const {
+    std::set<size_t> read_indexes = links_[index];
+    for (size_t earlier = index; earlier-- > 0;) {
+      const FromItem& item = *items_[earlier];
+      const bool is_projection = item.kind == FromKind::kSubquery && !item.query->from &&
+                                 item.query->row_functions.empty() && is_lateral(earlier);
+      if (read_indexes.contains(earlier)) {
+        read_indexes.insert(links_[earlier].begin(), links_[earlier].end());
+      } else if (!is_projection) {
         return false;
       }
-      if (!link.is_volatile) {
-        earlier_links.push_back(&link);
-      }
     }
-    std::set<size_t> connected = links_[index].indexes;
-    const auto add_link = [&](const Link* link) {
-      const bool is_connected =
-          absl::c_any_of(link->indexes, [&](size_t other) { return connected.contains(other); });
-      if (is_connected) {
-        connected.insert(link->indexes.begin(), link->indexes.end());
-      }
-      return is_connected;
-    };
-    while (std::erase_if(earlier_links, add_link) > 0) {
-      runtime::yield_if_due();
-    }
-    return connected.size() == index + 1 && !has_volatile_join_;
+    return true;
+  }
+
+  // True if the planner applies every condition on the earlier items before it runs the lateral
+  // item `index`. See GraphBuilder::order_side_effects.
+  bool filters_earlier_items_first(size_t index) const {
+    return !has_volatile_join_ && std::ranges::none_of(links_, [&](const std::set<size_t>& link) {
+      return &link != &links_[index] && !link.empty() && *link.begin() < index &&
+             *link.rbegin() >= index;
+    });
   }
 
  private:
-  // The items that a conjunct reads, or an item with those that it reads.
-  struct Link {
-    std::set<size_t> indexes;
-    bool is_volatile;
-  };
-
   void add_item(const FromItem& item) {
     if (item.kind != FromKind::kJoin || item.is_nullable_child(0)) {
       add_whole_item(item);
@@ -134,7 +122,9 @@ class JoinList {
   std::vector<const FromItem*> items_;
   absl::flat_hash_map<VariableIndex, size_t> item_indexes_;
   Expressions conjuncts_;
-  std::vector<Link> links_;  // One for each item, then one for each conjunct.
+  // For each item, its index and those of the items that it reads. Then those that each conjunct
+  // reads.
+  std::vector<std::set<size_t>> links_;
   bool has_volatile_join_ = false;
 };
 
@@ -309,7 +299,10 @@ class EffectChecker {
     if (!item.children.empty() || (!position.is_top_level && !has_constant_targets)) {
       refuse_call(*function, "as a lateral call whose rows an enclosing clause can filter");
     }
-    if (!list.selects_arguments_first(index)) {
+    if (!list.reads_earlier_items(index)) {
+      refuse_call(*function, "as a lateral call after a FROM item that it does not read");
+    }
+    if (!list.filters_earlier_items_first(index)) {
       refuse_call(*function, "as a lateral call whose arguments are filtered or joined after it");
     }
   }
