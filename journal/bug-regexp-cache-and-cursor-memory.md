@@ -17,3 +17,6 @@ patterns up to its share of a sixteenth of `memory_budget`, but at least 8 MiB.
 **Still open.** The current row and the scan blocks of a suspended cursor are not charged.
 Charging the row when a cursor is suspended was considered but not tried: a `FETCH` of a wide row would then get
 53200 whenever other sessions hold the work memory, and the scan's blocks would remain uncharged.
+
+With [external values](external-values.md), a cursor over rows of 4 MB keeps about 4 MB instead of 16 MB. The open
+test therefore has 40 cursors, and its former 18 are `test_cursors_over_wide_rows_keep_no_scan_blocks`.

@@ -25,9 +25,9 @@ def read_resident_size(node):
     return int(Path(f"/proc/{node.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE")
 
 
-def open_cursors(call):
+def open_cursors(call, count=60):
     return ";".join(f"DECLARE c{index} CURSOR FOR SELECT * FROM {call}; FETCH c{index}"
-                    for index in range(60))
+                    for index in range(count))
 
 
 STATEMENTS = {
@@ -79,6 +79,13 @@ def test_expanding_parameters_are_refused(start_cluster):
 def test_cursors_over_a_split_text_keep_no_rows(start_cluster):
     with run_node(start_cluster) as (node, _), node.connect() as session:
         session.execute(open_cursors("string_to_table(repeat('a,', 200000), ',')"))
+
+
+def test_cursors_over_wide_rows_keep_no_scan_blocks(start_cluster):
+    with run_node(start_cluster) as (node, _), node.connect() as session:
+        session.execute("CREATE TABLE notes AS SELECT repeat('x', 4000000) AS body"
+                        " FROM generate_series(1, 3); CHECKPOINT")
+        session.execute(open_cursors("(SELECT length(body) FROM notes) n", count=18))
 
 
 def test_cached_regular_expressions_share_a_limit(start_cluster):

@@ -26,7 +26,7 @@ CASES = {
     "regexp-cache-and-cursor-memory": (
         ["CREATE TABLE notes AS SELECT repeat('x', 4000000) AS body FROM generate_series(1, 3) i"],
         ["BEGIN", format_list("DECLARE rows{0} CURSOR FOR SELECT length(body) FROM notes;"
-                              " FETCH rows{0}", 18, ";")]),
+                              " FETCH rows{0}", 40, ";")]),
 }
 
 

@@ -14,8 +14,8 @@ class PlannerTest : public SqlFixture {
     };
     engine.get_functions().add_scalar("visit", {types::kInt8}, types::kBool, count_visit,
                                       Volatility::kStable);
-    engine.get_functions().add_scalar("visit_first", {types::kInt4}, types::kBool, count_visit,
-                                      Volatility::kVolatile);
+    engine.get_functions().add_scalar("~", {types::kInt4, types::kInt4}, types::kBool, count_visit,
+                                      Volatility::kStable);
     execute_sql(
         "CREATE TABLE t (id int PRIMARY KEY, tens smallint, ones bigint, name varchar(8) UNIQUE);"
         "CREATE INDEX ON t (tens, ones);"
@@ -28,9 +28,9 @@ class PlannerTest : public SqlFixture {
     return visit_count_;
   }
 
-  // No condition is cheaper than this volatile one, so it stays the first and sees every row.
+  // No condition moves before a match with a constant pattern, so this one sees every row.
   int count_scanned_rows(const std::string& clauses) {
-    return count_visits("SELECT * FROM t WHERE visit_first(id) " + clauses);
+    return count_visits("SELECT * FROM t WHERE id ~ 0 " + clauses);
   }
 
  private:
@@ -72,14 +72,11 @@ TEST_F(PlannerTest, UsesIndexOrder) {
 TEST_F(PlannerTest, SkipsScanForFalseCondition) { EXPECT_EQ(count_scanned_rows("AND 1 = 0"), 0); }
 
 TEST_F(PlannerTest, JoinsThroughIndexOrHashTable) {
-  EXPECT_EQ(
-      count_visits("SELECT FROM t a, t b WHERE visit_first(a.id) AND a.id = b.ones AND b.id = 5"),
-      1);
+  EXPECT_EQ(count_visits("SELECT FROM t a, t b WHERE a.id ~ 0 AND a.id = b.ones AND b.id = 5"), 1);
   EXPECT_EQ(count_visits("SELECT FROM t a JOIN t b ON visit(a.id + b.id) AND a.id + 1 = b.id + 1"),
             100);
   EXPECT_EQ(
-      count_visits(
-          "UPDATE t SET ones = 0 FROM (VALUES (1), (2)) v (i) WHERE visit_first(id) AND id = i"),
+      count_visits("UPDATE t SET ones = 0 FROM (VALUES (1), (2)) v (i) WHERE id ~ 0 AND id = i"),
       2);
 }
 
