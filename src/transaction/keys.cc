@@ -160,8 +160,8 @@ std::string get_indexed_row_key(const catalog::Table& table, const catalog::Inde
 }
 
 void decode_key_columns(const catalog::Table& table, const catalog::Index& index,
-                        std::string_view entry_key, types::ColumnMask unused_columns,
-                        TableRow& row) {
+                        std::string_view entry_key, std::string_view entry_value,
+                        types::ColumnMask unused_columns, RowValues& values) {
   const auto is_unused = [&](size_t number) {
     return number == 0 ||
            (number <= types::kColumnMaskSize && (unused_columns >> (number - 1) & 1));
@@ -173,14 +173,15 @@ void decode_key_columns(const catalog::Table& table, const catalog::Index& index
       if (is_unused(number)) {
         key.remove_prefix(types::get_key_value_size(key, order));
       } else {
-        row.values[number - 1] = types::decode_key_value(key, order);
+        values[number - 1] = types::decode_key_value(key, order);
       }
     }
+    return key;
   };
-  row.values.resize(table.columns.size());
-  decode_key(index, remove_storage_prefix(entry_key));
+  values.resize(table.columns.size());
+  const std::string_view suffix = decode_key(index, remove_storage_prefix(entry_key));
   if (table.primary_key && !std::ranges::all_of(table.primary_key->columns, is_unused)) {
-    decode_key(*table.primary_key, remove_storage_prefix(row.key));
+    decode_key(*table.primary_key, entry_value.empty() ? suffix : entry_value);
   }
 }
 

@@ -87,11 +87,11 @@ std::optional<std::string> make_unique_key(const catalog::Table& table, const ca
 std::string get_indexed_row_key(const catalog::Table& table, const catalog::Index& index,
                                 std::string_view entry_key, std::string_view entry_value);
 
-// Sets the columns of `row` that are in its key or in its entry of the secondary `index`, except
+// Sets the `values` that an entry of the secondary `index` has, with the primary key, except
 // `unused_columns`. Requires types::can_decode_key for the columns that are used.
 void decode_key_columns(const catalog::Table& table, const catalog::Index& index,
-                        std::string_view entry_key, types::ColumnMask unused_columns,
-                        TableRow& row);
+                        std::string_view entry_key, std::string_view entry_value,
+                        types::ColumnMask unused_columns, RowValues& values);
 
 storage::KeyRange make_key_range(const catalog::Table& table, const ScanRange& range);
 

@@ -40,6 +40,7 @@ struct ScanRange {
   std::optional<storage::KeyRange> keys;  // Replaces the values and the bounds.
   // The index and the primary key have all used columns, which decode_key_columns can read.
   bool is_index_only = false;
+  bool needs_row_keys = true;  // Otherwise the keys of the returned rows are unspecified.
 };
 
 // Returns rows in index order, as of the statement that opened it. The table must outlive it.

@@ -104,6 +104,16 @@ bool can_decode_key(Oid type) {
 }
 
 Value decode_key_value(std::string_view& key, KeyOrder order) {
+  // Most integers are ascending and not negative.
+  if (const size_t size = key.empty() ? SIZE_MAX : static_cast<uint8_t>(key[0]) - size_t{kZeroTag};
+      size <= sizeof(uint64_t) && size < key.size() && !order.is_descending) {
+    uint64_t integer = 0;
+    for (const char byte : key.substr(1, size)) {
+      integer = integer << 8 | static_cast<uint8_t>(byte);
+    }
+    key.remove_prefix(1 + size);
+    return Value::from_integer(static_cast<int64_t>(integer));
+  }
   // Most strings are ascending and have no zero byte.
   if (const size_t end = key.starts_with(static_cast<char>(kBytesTag)) ? key.find('\0') : 0;
       end > 0 && end < key.size() - 1 && key[end + 1] == '\0' && !order.is_descending) {

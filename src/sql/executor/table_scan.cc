@@ -47,7 +47,8 @@ std::unique_ptr<transaction::Scan> open_scan(const TableScan& scan, storage::Key
        .direction = scan.path.is_backward ? Direction::kBackward : Direction::kForward,
        .unused_columns = scan.unused_columns,
        .keys = std::move(keys),
-       .is_index_only = scan.path.is_index_only});
+       .is_index_only = scan.path.is_index_only,
+       .needs_row_keys = scan.row_key_variable.has_value()});
 }
 
 RowStream open_single_row(const TableScan& scan, Execution& execution) {

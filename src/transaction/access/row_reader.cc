@@ -86,6 +86,7 @@ class MergingScan final : public Scan {
         is_forward_(range.direction == storage::Direction::kForward),
         unused_columns_(range.unused_columns),
         is_index_only_(range.is_index_only && source.find_reservations() == nullptr),
+        needs_row_keys_(range.needs_row_keys),
         neighbors_(source.database.get_store(), *view_.snapshot, range.direction),
         fill_counter_(std::move(fill_counter)) {
     if (range.first_key > key_range.begin) {
@@ -119,7 +120,7 @@ class MergingScan final : public Scan {
     }
     load_row(stored_->get_key(), stored_->get_value().bytes, row);
     if (secondary_index_ == nullptr) {
-      source_.apply_reservations(table_, row.key, row.values, unused_columns_);
+      source_.apply_reservations(table_, stored_->get_key(), row.values, unused_columns_);
     }
     stored_->advance();
     return true;
@@ -147,7 +148,8 @@ class MergingScan final : public Scan {
         source_, table_,
         ScanRange{.index = secondary_index_,
                   .unused_columns = unused_columns_,
-                  .is_index_only = is_index_only_},
+                  .is_index_only = is_index_only_,
+                  .needs_row_keys = needs_row_keys_},
         storage::KeyRange{*middle_key, std::exchange(end_key_, *middle_key)}, fill_counter_);
   }
 
@@ -168,13 +170,17 @@ class MergingScan final : public Scan {
 
   void load_row(std::string_view key, std::string_view value, TableRow& row) {
     if (secondary_index_ == nullptr) {
-      row.key = key;
+      if (needs_row_keys_) {
+        row.key = key;
+      }
       source_.decode_row(table_, value, row.values, unused_columns_);
       return;
     }
-    row.key = get_indexed_row_key(table_, *secondary_index_, key, value);
+    if (needs_row_keys_ || !is_index_only_) {
+      row.key = get_indexed_row_key(table_, *secondary_index_, key, value);
+    }
     if (is_index_only_) {
-      decode_key_columns(table_, *secondary_index_, key, unused_columns_, row);
+      decode_key_columns(table_, *secondary_index_, key, value, unused_columns_, row.values);
     } else if (const auto stored =
                    view_.write_count == 0 ? neighbors_.find_row(row.key) : std::nullopt) {
       source_.decode_row(table_, *stored, row.values, unused_columns_);
@@ -192,6 +198,7 @@ class MergingScan final : public Scan {
   const bool is_forward_;
   const types::ColumnMask unused_columns_;
   const bool is_index_only_;
+  const bool needs_row_keys_;
   NeighborReader neighbors_;
   std::string end_key_;
   std::shared_ptr<storage::CacheFillCounter> fill_counter_;  // Null until the first split.
@@ -219,6 +226,7 @@ std::unique_ptr<Scan> create_scan(const ReadSource& source, const catalog::Table
   }
   ScanRange full_rows = range;
   full_rows.unused_columns = 0;
+  full_rows.needs_row_keys = true;
   return reorder_moved_rows(std::make_unique<MergingScan>(source, table, full_rows), table, range,
                             std::move(moved_rows));
 }
