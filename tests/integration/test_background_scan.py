@@ -6,7 +6,7 @@ import pytest
 
 from harness.system import wait_until
 from tests.integration.archive_support import change_setting, read_metric, write_wal
-from tests.integration.node_support import flip_bit
+from tests.integration.node_support import flip_bit, write_stable_table_file
 
 CREATE_ITEMS = """
     CREATE TABLE items (id int PRIMARY KEY, label text);
@@ -25,12 +25,14 @@ def test_node_repairs_what_the_scan_finds(start_cluster, node_index, pattern, da
         "SELECT injection_points_attach('statistics_before_analysis', 'hold')")
     cluster.get_primary().execute(CREATE_ITEMS)
     cluster.wait_for_replay()
-    node.execute("CHECKPOINT")
+    write_stable_table_file(node)
     damage_file(max(node.directory.glob(pattern), key=lambda path: path.stat().st_size))
     change_setting(node, "background_scan_rate", "8MB")
     wait_until(lambda: "installed the seed" in node.read_log(), "the repair")
     cluster.wait_for_recovery()
-    assert read_metric(node, "walshift_scan_corruptions_total") == 1
+    # The check of the file names, which runs every second, can find a missing file first.
+    assert (read_metric(node, "walshift_scan_corruptions_total") == 1
+            or "cannot use the row store: Corruption: missing file" in node.read_log())
     assert node.fetch_value("SELECT count(*) FROM items WHERE label = md5(id::text)") == 20000
 
 
