@@ -16,6 +16,18 @@ FORMAT_VERSIONS = [1, 2, 3, 4]
 ARCHIVE_NAMES = [f"version_{version}.tar.xz" for version in FORMAT_VERSIONS]
 
 
+def remove_repeated_descriptions(rows):
+    """Omits each pgoutput Relation or Type message that equals the last one for its OID."""
+    descriptions, result = {}, []
+    for lsn, message in rows:
+        kind_and_oid = bytes.fromhex(message)[:5]
+        if descriptions.get(kind_and_oid) != message:
+            result.append([lsn, message])
+        if kind_and_oid.startswith((b"R", b"Y")):
+            descriptions[kind_and_oid] = message
+    return result
+
+
 def check_results(node, results):
     """While a migration runs, two catalogs also list its copies of indexes and checks."""
     for query, expected_rows in results.items():
@@ -30,6 +42,10 @@ def check_results(node, results):
             assert [row for row in fetch_rows()
                     if not re.fullmatch(r"pg_unicode_\d+", row[0])] == expected_rows, query
             wait_until(lambda: fetch_rows() == expected_rows, f"the migration to end: {query}")
+        elif "peek_binary_changes" in query:
+            # Releases differ in which changes of a publication repeat a description.
+            assert (remove_repeated_descriptions(fetch_rows())
+                    == remove_repeated_descriptions(expected_rows)), query
         else:
             assert fetch_rows() == expected_rows, query
 
