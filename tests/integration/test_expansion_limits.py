@@ -119,6 +119,16 @@ def test_binder_obeys_statement_timeout(connection, call_count, timeout):
     assert capture_outcome(connection, query) == "57014"
 
 
+def test_planner_of_a_large_statement_obeys_statement_timeout(connection):
+    """EXECUTE orders the joins, on another thread."""
+    condition = " AND ".join(f"t{i % 60}.a + {i} <> t{i // 60 % 60}.a" for i in range(6000))
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""CREATE TABLE joined (a int);
+            PREPARE slow_plan AS SELECT FROM {repeat_text('joined t{}', 60)} WHERE {condition}""")
+        connection.execute("SET LOCAL statement_timeout = '20ms'")
+        assert capture_outcome(connection, "EXECUTE slow_plan") == "57014"
+
+
 def test_stored_scans_release_large_values(start_cluster):
     scan = "(SELECT length(x) FROM repeat('x', 3000000 + (random() * 0)::int) x WHERE i > -{})"
     query = f"SELECT least({repeat_text(scan, 80)}) FROM generate_series(1, 2) i"

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "runtime/interruptible_job.h"
 #include "runtime/task.h"
 #include "sql/access/redaction.h"
 #include "sql/binder/statement_body.h"
@@ -244,7 +245,7 @@ PlanVariants::Variant StatementPlan::choose_variant(const types::Row& parameters
   return variants_.choose_plan(inputs, is_large_ ? 1 : kMaxVariantCount, [&] {
     PlanVariants::Variant plan;
     const auto make_plan = [&] { plan = make_physical_plan(&inputs); };
-    is_large_ ? runtime::run_blocking(make_plan) : make_plan();
+    is_large_ ? runtime::run_interruptible(make_plan) : make_plan();
     return plan;
   });
 }
