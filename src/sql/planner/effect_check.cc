@@ -22,6 +22,10 @@ bool is_consuming_call(const Expression& node) {
   return node.function != nullptr && node.function->effect == Effect::kConsumesChanges;
 }
 
+bool is_subquery_test(const Expression& node) {
+  return node.kind == ExpressionKind::kExists || node.kind == ExpressionKind::kAnyRow;
+}
+
 // True if `call` itself acts on a slot or session, and its first argument is the same for all rows.
 bool has_constant_target(const Expression& call) {
   return call.function != nullptr && call.function == find_checked_function(Usage(call)) &&
@@ -210,13 +214,15 @@ class EffectChecker {
     return {find_checked_function(usage) != nullptr, usage.is_correlated()};
   }
 
-  // True if the LIMIT of `query` stops its only function, which then consumes nothing.
+  // True if the LIMIT of `query` stops its only function, which then consumes nothing. The
+  // semi-join for a subquery in WHERE can hash all rows of the function first.
   static bool streams_one_call(const Query& query) {
     const bool has_one_call = query.from
                                   ? query.from->functions.size() == 1 && query.row_functions.empty()
                                   : query.row_functions.size() == 1;
     return has_one_call && !query.is_grouped && query.windows.empty() && query.order_by.empty() &&
-           query.distinct_outputs.empty();
+           query.distinct_outputs.empty() &&
+           !(query.where && contains_node(*query.where, is_subquery_test));
   }
 
   void check_expression(const Expression& root, Position position) {
