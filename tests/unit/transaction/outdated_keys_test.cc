@@ -39,20 +39,19 @@ class OutdatedKeysTest : public DatabaseFixture {
   }
 
   SizeEvaluator evaluator;
-  const catalog::Table documents{
-      .oid = 200,
-      .schema_oid = catalog::kPublicSchemaOid,
-      .name = "documents",
-      .storage_id = 201,
-      .columns = {{"id", 1, types::kInt8}, {"body", 2, types::kText}},
-      .primary_key = catalog::Index{202, "documents_pkey", 0, {1}, true},
-      .indexes = {{.oid = 203,
-                   .name = "document_sizes",
-                   .storage_id = 204,
-                   .columns = {0},
-                   .is_unique = true,
-                   .elements = {{"length(body)", types::kInt8}},
-                   .expression_columns = {2}}}};
+  const catalog::Table documents{.oid = 200,
+                                 .schema_oid = catalog::kPublicSchemaOid,
+                                 .name = "documents",
+                                 .storage_id = 201,
+                                 .columns = {{"id", 1, types::kInt8}, {"body", 2, types::kText}},
+                                 .primary_key = catalog::Index{202, "documents_pkey", 0, {1}, true},
+                                 .indexes = {{.oid = 203,
+                                              .name = "document_sizes",
+                                              .storage_id = 204,
+                                              .columns = {0},
+                                              .is_unique = true,
+                                              .elements = {{"length(body)", types::kInt8}},
+                                              .expression_columns = {2}}}};
 };
 
 TEST_F(OutdatedKeysTest, ComputesMissingKeysFromExternalValues) {
