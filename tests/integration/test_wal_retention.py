@@ -72,9 +72,11 @@ def test_large_transaction_needs_space_on_each_running_standby(start_cluster):
     cluster = start_cluster(3, {"transaction_spill_threshold": "1MB"})
     primary, _, standby = cluster.nodes
     primary.execute("CREATE TABLE items (body text)")
-    create_slot(primary, "orders")
 
     def try_large_insert():
+        # The WAL of an earlier attempt can make the standby invalidate the slot.
+        primary.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+        create_slot(primary, "orders")
         primary.execute("TRUNCATE items")
         try:
             primary.execute("INSERT INTO items SELECT repeat('x', 1000) "
