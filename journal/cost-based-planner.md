@@ -36,7 +36,7 @@ has no bound.
   instead of 40, so it became a probe too.
 - A table without statistics first counted as 1,000 rows, which chose scans in the view tests, and would have done
   so on huge tables during a rolling upgrade. Its scan is now charged for 20,000 rows, or ten million before
-  format 2. That charge then made `ORDER BY ... LIMIT 3` sort, so an unfiltered ordered scan is exempt.
+  format 4. That charge then made `ORDER BY ... LIMIT 3` sort, so an unfiltered ordered scan is exempt.
 - The differential test's only mismatch was PostgreSQL's: for `local = instant` it assumes one local time, although
   02:30 and 03:30 are the same instant on the day that clocks advance.
 
@@ -49,6 +49,11 @@ Server CPU at 100,000 orders, medians of three warm runs on a busy machine. The 
 | Merge instead of hash for `NOT EXISTS` on primary keys | 78 ms | 20 ms | 39 to 69 ms |
 | `count(DISTINCT unique_column)` without a sort | 220 ms | 14 ms | 11 to 14 ms |
 | One iterator for the neighboring rows of an index range (8,640 rows) | 5.5 to 10 ms | 2.4 ms | 1.4 to 2.6 ms |
+
+At a million orders, scans stopped building row keys that nothing reads, and integer keys got a direct decoder.
+Together, in three alternate runs at a load average of 30, that took an index-only count of 8,640 entries from
+1.29-1.52 ms to 0.87-1.11 ms (PostgreSQL 18: 0.76-0.79 ms), and a filter over 20,000 rows from 2.59-3.77 ms to
+2.39-3.56 ms (1.6-1.8 ms). The latter's profile is flat: decoding four fields is a third of it.
 
 ## Remaining gaps
 
