@@ -123,6 +123,21 @@ def test_select_list_consumes_the_selected_slots(backlog):
     assert count_events(backlog) == CONSUMED
 
 
+@pytest.mark.parametrize("team, expected_events", [("none", UNCONSUMED), ("search", CONSUMED)])
+@pytest.mark.parametrize("statement", [
+    *(f"SELECT FROM {items} WHERE team = %s" for items in (
+        f"routes, {FEED}", f"{FEED}, routes", f"routes LEFT JOIN {FEED} ON true",
+        f"routes LEFT JOIN {FEED} ON name = {NAME}", f"{FEED}, routes JOIN events USING (name)",
+        f"{FEED} c LEFT JOIN copies USING (data), routes",
+        f"{FEED} c, lower(data), routes", f"{FEED} c JOIN events e ON e.name = {NAME}, routes")),
+    f"SELECT FROM {FEED}, routes r WHERE team = %s FOR UPDATE OF r SKIP LOCKED",
+    f"WITH c AS (SELECT * FROM {FEED}) SELECT FROM c, routes WHERE team = %s",
+    f"UPDATE routes SET team = data FROM {FEED} WHERE team = %s"])
+def test_call_beside_an_empty_item_consumes_nothing(backlog, statement, team, expected_events):
+    backlog.execute(statement, [team])
+    assert count_events(backlog) == expected_events
+
+
 REFUSED_CALLS = [
     # The slot is not evident from the text.
     *(f"SELECT FROM pg_logical_slot_get_changes({name}, NULL, NULL)" for name in (

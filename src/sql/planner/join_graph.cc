@@ -179,6 +179,7 @@ class GraphBuilder {
     const size_t index = &input - graph_.inputs.data();
     const Usage usage(*input.item);
     input.has_side_effects = has_scan_side_effects(usage);
+    input.consumes_changes = usage.consuming_function != nullptr;
     input.predecessors = find_inputs(usage.read_variables).reset(index);
     input.is_lateral = input.predecessors.any();
     for (const Conjunct& conjunct : input.on_conjuncts) {
@@ -258,6 +259,29 @@ class GraphBuilder {
     return inputs;
   }
 
+  // An input that consumes a slot follows those that nothing connects to it, since the join
+  // discards all of its changes if one of them is empty.
+  void postpone_consuming_inputs() {
+    InputSet connected;
+    for (size_t i = 0; i < graph_.inputs.size(); ++i) {
+      connected[i] = graph_.inputs[i].consumes_changes;
+    }
+    for (InputSet previous; previous != connected;) {
+      previous = connected;
+      for (size_t i = 0; i < graph_.inputs.size(); ++i) {
+        const InputSet link = InputSet(graph_.inputs[i].neighbors).set(i);
+        connected |= (link & connected).any() && !graph_.inputs[i].is_nullable ? link : InputSet();
+      }
+    }
+    for (JoinInput& input : graph_.inputs) {
+      for (size_t i = 0; input.consumes_changes && i < graph_.inputs.size(); ++i) {
+        if (!connected[i] && !graph_.inputs[i].is_nullable && !graph_.inputs[i].is_lateral) {
+          input.predecessors.set(i);
+        }
+      }
+    }
+  }
+
   // The join order decides how often a LATERAL input runs. One with side effects therefore follows
   // its argument inputs and precedes all others, whatever the costs are.
   void order_side_effects() {
@@ -266,6 +290,9 @@ class GraphBuilder {
       if (graph_.inputs[i].is_lateral && graph_.inputs[i].has_side_effects) {
         argument_inputs.emplace_back(i, find_argument_inputs(i));
       }
+    }
+    if (argument_inputs.empty()) {
+      postpone_consuming_inputs();
     }
     InputSet ordered;
     for (const auto& [index, arguments] : argument_inputs) {

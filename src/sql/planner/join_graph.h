@@ -24,6 +24,7 @@ struct JoinInput {
   bool is_nullable = false;  // The input is the nullable side of an outer join.
   Conjuncts on_conjuncts;    // Of that join.
   bool has_side_effects = false;
+  bool consumes_changes = false;
   bool is_lateral = false;
   InputSet predecessors;  // They must be joined earlier.
   InputSet neighbors;     // The predecessors, and the inputs that `conditions` read.

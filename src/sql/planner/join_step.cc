@@ -156,7 +156,10 @@ std::optional<JoinStepPlanner::Step> JoinStepPlanner::plan_later_step(const Cand
                                                      : estimate_hash_join(right, left.estimate, 0);
     estimate.total_cost += left.estimate.row_count * cost::kComputedRow *
                            (access.has_hash_keys ? access.match_count : right.row_count);
-    consider_method(method, access.whole, estimate);
+    // A join reads its streamed side even if the hashed one is empty.
+    if (method == Method::kHashInput || !input.consumes_changes) {
+      consider_method(method, access.whole, estimate);
+    }
   }
   return best;
 }
