@@ -153,6 +153,7 @@ REFUSED_CALLS = [
     f"SELECT FROM {SLOTS}, {CHANGES} WHERE slot_name = 'feed' OR data IS NULL",
     f"SELECT FROM routes r, {SLOTS}, {CHANGES} c WHERE slot = slot_name AND {MATCH}",
     f"SELECT FROM routes, {SLOTS}, {CHANGES} WHERE team = 'none'",
+    f"SELECT FROM {SLOTS}, {CHANGES}, routes WHERE team = 'none'",
     f"SELECT FROM routes, {SLOTS}, {CHANGES} WHERE slot = slot_name OR random() > 1",
     f"SELECT FROM {SLOTS}, {CHANGES}, LATERAL (SELECT WHERE slot_name = 'feed') x",
     f"SELECT FROM {SLOTS} LEFT JOIN {CHANGES} ON slot_name = 'feed' OR random() > 1",

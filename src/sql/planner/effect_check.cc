@@ -85,6 +85,22 @@ class JoinList {
     });
   }
 
+  // True if conditions or arguments connect each later item to the lateral item `index`. Any other
+  // could be empty, and so discard all of its rows unseen.
+  bool connects_later_items(size_t index) const {
+    std::set<size_t> connected{index};
+    for (size_t old_size = 0; old_size != connected.size();) {
+      runtime::yield_if_due();
+      old_size = connected.size();
+      for (const std::set<size_t>& link : links_) {
+        if (std::ranges::any_of(link, [&](size_t each) { return connected.contains(each); })) {
+          connected.insert(link.lower_bound(index), link.end());
+        }
+      }
+    }
+    return connected.size() == items_.size() - index;
+  }
+
  private:
   void add_item(const FromItem& item) {
     if (item.kind != FromKind::kJoin || item.is_nullable_child(0)) {
@@ -310,6 +326,9 @@ class EffectChecker {
     }
     if (!list.filters_earlier_items_first(index)) {
       refuse_call(*function, "as a lateral call whose arguments are filtered or joined after it");
+    }
+    if (!list.connects_later_items(index)) {
+      refuse_call(*function, "as a lateral call before a FROM item that is not joined to it");
     }
   }
 
