@@ -1,5 +1,7 @@
 #include "node/disk_monitor.h"
 
+#include <numeric>
+
 #include "common/arithmetic.h"
 #include "common/corruption.h"
 #include "common/log.h"
@@ -7,6 +9,8 @@
 #include "node/disk_space.h"
 #include "node/node.h"
 #include "node/quarantine.h"
+#include "transaction/apply/value_reclaimer.h"
+#include "transaction/database.h"
 
 namespace walshift::node {
 
@@ -53,16 +57,26 @@ void DiskMonitor::run_checks() {
   }
 }
 
+// A flush drops overwritten rows, but writes each retired value that a slot retained when it began.
+uint64_t DiskMonitor::estimate_value_flush_size() const {
+  return node_.get_slot_service().is_rich() &&
+                 node_.get_database().get_value_reclaimer().get_retired_size() != 0
+             ? store_.get_unflushed_size()
+             : 0;
+}
+
 // A standby that catches up receives WAL faster than checkpoints remove it, and they need space.
 void DiskMonitor::limit_backlog() {
   wal::Wal& wal = node_.get_wal();
   // Read before the space, so that a concurrent write or removal cannot raise a limit too far.
   const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
   const Lsn flush_lsn = wal.get_flush_watermark().get_lsn();
+  const Lsn applied_lsn = node_.get_database().get_applied_watermark().get_lsn();
   const DiskSpace space = get_disk_space(options_.directory);
-  const auto compute_limit = [&](uint64_t free_size, uint64_t kept_segment_count,
+  const uint64_t value_size = estimate_value_flush_size();
+  const auto compute_limit = [&](uint64_t free_size, uint64_t kept_segment_count, Lsn start_lsn,
                                  TimePoint& pause_deadline) {
-    const uint64_t usable_size = subtract_saturating(space.available_size, free_size);
+    const uint64_t usable_size = subtract_saturating(space.available_size, free_size + value_size);
     if (usable_size > 0) {
       pause_deadline = make_deadline(kMaxStreamPause);
     }
@@ -71,13 +85,18 @@ void DiskMonitor::limit_backlog() {
         flush_lsn > oldest_lsn + kept_segment_count * wal::WalOptions().segment_size;
     // The stream can reach the limit before the next check, and takes more space than its LSNs
     // span: each segment keeps its preallocation, and replay writes the row store.
-    return usable_size > 0 || can_free_space ? flush_lsn + usable_size / 2 : kMaxLsn;
+    return usable_size > 0 || can_free_space ? start_lsn + usable_size / 2 : kMaxLsn;
   };
+  // The WAL that is not yet applied can add as many bytes of values for the slots to retain.
+  const Lsn soft_start_lsn =
+      node_.get_slot_service().is_rich() ? std::midpoint(applied_lsn, flush_lsn) : flush_lsn;
   // Both are within the reserve, where checkpoints start. The WAL's preallocation takes some of the
   // rest. A slot can keep three segments on any disk, and commits must not wait for those.
-  const Lsn soft_limit = compute_limit(space.reserve_size / 8 * 7, 2, soft_pause_deadline_);
-  node_.set_backlog_limits(std::min(soft_limit, node_.get_archiver().compute_backlog_limit()),
-                           compute_limit(space.reserve_size / 4 * 3, 3, hard_pause_deadline_));
+  const Lsn soft_limit =
+      compute_limit(space.reserve_size / 8 * 7, 2, soft_start_lsn, soft_pause_deadline_);
+  node_.set_backlog_limits(
+      std::min(soft_limit, node_.get_archiver().compute_backlog_limit()),
+      compute_limit(space.reserve_size / 4 * 3, 3, flush_lsn, hard_pause_deadline_));
 }
 
 void DiskMonitor::limit_retention(const DiskSpace& space) {
@@ -101,7 +120,7 @@ void DiskMonitor::limit_retention(const DiskSpace& space) {
 
 void DiskMonitor::check_free_space(const DiskSpace& space) {
   wal::Wal& wal = node_.get_wal();
-  if (space.available_size < space.reserve_size &&
+  if (space.available_size < space.reserve_size + estimate_value_flush_size() &&
       wal.get_flush_watermark().get_lsn() >
           wal.get_retention().get_oldest_lsn() + wal::WalOptions().segment_size &&
       space.can_take_checkpoint()) {

@@ -24,6 +24,7 @@ class DiskMonitor {
 
  private:
   void run_checks();
+  uint64_t estimate_value_flush_size() const;
   void limit_backlog();
   void limit_retention(const DiskSpace& space);
   void check_free_space(const DiskSpace& space);

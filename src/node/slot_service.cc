@@ -266,8 +266,12 @@ Lsn SlotService::compute_disk_limit(const DiskSpace& space, Lsn applied_lsn) con
 
 // The record that advances, drops or invalidates a slot may follow more WAL than the disk can hold.
 // A slot that still needs the discarded WAL at the end of the backlog is invalidated.
-void SlotService::discard_backlog_wal(const DiskSpace& space) {
+void SlotService::discard_backlog_wal(DiskSpace space) {
   const Lsn applied_lsn = database_.get_applied_watermark().get_lsn();
+  if (space.available_size < space.reserve_size) {
+    // The compaction that frees some of the retired values needs room for a copy of the others.
+    space.reserve_size += database_.get_value_reclaimer().get_retired_size();
+  }
   const Lsn limit_lsn = compute_disk_limit(space, applied_lsn);
   if (limit_lsn <= wal_.get_retention().get_oldest_lsn() || !replicator_.get_status().has_backlog) {
     return;
@@ -308,9 +312,11 @@ slot::Limits SlotService::compute_limits(const DiskSpace& space) {
   }
   limits.minimum_restart_lsn =
       std::max(limits.minimum_restart_lsn, compute_disk_limit(space, applied_lsn));
+  // After a crash, a discard can have erased values whose WAL still exists.
+  limits.minimum_confirmed_lsn = database_.get_value_reclaimer().get_reclaimed_lsn();
   if (const Lsn overdue_value_lsn = find_overdue_value_lsn();
       space.available_size < space.reserve_size) {
-    limits.minimum_confirmed_lsn = overdue_value_lsn;
+    limits.minimum_confirmed_lsn = std::max(limits.minimum_confirmed_lsn, overdue_value_lsn);
   }
   if (!lacks_slot_wal()) {
     is_slot_wal_verified_ = true;

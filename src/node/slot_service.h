@@ -320,7 +320,7 @@ class SlotService final : private slot::Environment {
   void apply_slot_record_unlocked(const wal::Record& record) REQUIRES(mutex_);
   slot::Limits compute_limits(const DiskSpace& space);
   Lsn compute_disk_limit(const DiskSpace& space, Lsn applied_lsn) const;
-  void discard_backlog_wal(const DiskSpace& space);
+  void discard_backlog_wal(DiskSpace space);
   bool are_sessions_lost_unlocked(const replication::PeerStatus& peer) const REQUIRES(mutex_);
   bool has_primary(const replication::Leadership& leadership) const;
   bool is_isolated() const;

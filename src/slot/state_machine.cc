@@ -434,9 +434,10 @@ void StateMachine::run_maintenance(const Limits& limits) {
               .value_or(kInvalidLsn);
     }
   } else if (!is_leading() && unapplied_requests_.empty()) {
-    // A standby's disk can be smaller than the primary's, so it enforces its own size limit.
-    for (const Command& command :
-         make_maintenance_commands(cluster_slots_, {limits.minimum_restart_lsn}, now)) {
+    // A standby's disk can be smaller than the primary's, so it enforces its own size limits.
+    const Limits size_limits{.minimum_restart_lsn = limits.minimum_restart_lsn,
+                             .minimum_confirmed_lsn = limits.minimum_confirmed_lsn};
+    for (const Command& command : make_maintenance_commands(cluster_slots_, size_limits, now)) {
       submit_command(Scope::kCluster, command);
     }
   }

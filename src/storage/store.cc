@@ -364,6 +364,12 @@ uint64_t Store::estimate_size(const KeyRange& range) const {
   return size;
 }
 
+uint64_t Store::get_unflushed_size() const {
+  uint64_t size = 0;
+  database_->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &size);
+  return size;
+}
+
 void Store::check_files_exist() const {
   const auto list_files = [this] {
     std::vector<std::string> names;

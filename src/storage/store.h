@@ -120,6 +120,9 @@ class Store {
   // Returns the approximate bytes of `range` in files and memtables.
   uint64_t estimate_size(const KeyRange& range) const;
 
+  // Returns the bytes in memtables.
+  uint64_t get_unflushed_size() const;
+
   // Returns the table files in use. A compaction can remove or truncate one at any time.
   std::vector<Path> list_table_files() const;
 
