@@ -17,3 +17,6 @@ Tests: `test_cluster_slot_has_the_row_that_a_local_snapshot_lacks` and
 
 Cost: a record and a round trip per such creation on a standby. Beside such a cluster slot, a standby without a
 primary creates a local slot only without a snapshot.
+
+Since cluster version 4 the snapshot waits for the writer instead, and the first test is
+`test_snapshot_has_the_row_that_an_older_slot_omits`: [Only what a publication publishes](published-values.md).

@@ -18,3 +18,5 @@ Open: an independent tester of the fix (a model) passed eleven variants, but fou
 leaves the publication: its row filter or actions change and the subscriber recreates its table, or it is renamed and
 renamed back. So my narrow rule was too narrow. The description would have to be forgotten then too; that was not tried.
 `test_table_with_a_new_row_filter_is_described_again` in `tests/known_issues` shows the missing message.
+
+That case is now fixed and has ordinary tests: [Only what a publication publishes](published-values.md).

@@ -8,4 +8,5 @@ attempt, and the slot stayed valid.
 **Cause.** `is_permanent_error` in `decoding/publication_filter.cc` takes each 53200 for transient, even a need
 above the whole budget.
 
-The bug is open. No fix was tried. A case of `test_slot_is_readable_or_invalidated` shows it.
+**Fix.** The slot is [invalidated](published-values.md) if the filter fails twice while it has the budget to itself.
+Test: `test_filter_that_exceeds_the_memory_budget_invalidates_the_slot`.

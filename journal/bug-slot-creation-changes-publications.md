@@ -15,3 +15,6 @@ Test: `test_slot_creation_takes_no_row_from_an_older_slot` in `tests/integration
 Cost: a new entry type in cluster version 3. The old rule applies until an upgrade is complete.
 
 `test_open_upgrade_bugs.py` in `tests/known_issues` shows the loss during an upgrade.
+
+Since cluster version 4 an older slot gets no such row, and the test is
+`test_slot_creation_does_not_change_an_older_slot`: [Only what a publication publishes](published-values.md).

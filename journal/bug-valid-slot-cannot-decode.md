@@ -22,3 +22,6 @@ and in a stream above 1 GiB. The slot decodes with `write-in-chunks` or format 2
 differ from PostgreSQL's, which blocks the slot.
 
 `test_row_that_postgresql_refuses_is_not_published` in `tests/known_issues` shows both differences.
+
+Both of those fixes leaked values, and were replaced with their tests:
+[Only what a publication publishes](published-values.md).

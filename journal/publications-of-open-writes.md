@@ -49,3 +49,7 @@ consumers attaching all day, that is the common case.
 The slot stores its creation LSN, and the entry has the commit LSN at the first write. The applied
 LSN was wrong: a standby can finish a creation that the primary has yet to replay, and the slot then
 counted as newer than a write that followed it.
+
+## Since version 4
+
+The rule for older slots leaked values. [Only what a publication publishes](published-values.md) replaces it.
