@@ -645,11 +645,12 @@ class QueryProcessor {
     connection_.keep_message_memory();
     auto portal = std::make_shared<Portal>(std::move(statement), std::move(parameters),
                                            std::move(result_formats), parameter_size);
+    // First, because a write in WITH runs the whole query, and a slot's consumer needs its portal.
+    statements_.add_portal(portal_name, portal);
     if (!portal_name.empty() && portal->get_statement().is_select()) {
       portal->start(
           session_);  // Other statements can precede Execute, and must not affect the result.
     }
-    statements_.add_portal(portal_name, std::move(portal));
     write_empty_message(connection_.get_output(), BackendType::kBindComplete);
   }
 

@@ -146,6 +146,24 @@ def test_portal_with_a_row_limit_consumes_only_if_no_row_remains(node):
         assert peek_item_ids(node, "orders") == expected_ids
 
 
+def test_named_portal_with_a_write_in_with_consumes_only_fetched_rows(node):
+    create_backlog(node)
+    node.execute("CREATE TABLE polls ()")
+
+    async def fetch_rows(row_count):
+        connection = await asyncpg.connect(host="127.0.0.1", port=node.port, user="postgres",
+                                           password=node.password)
+        async with connection.transaction():
+            cursor = await connection.cursor(
+                f"WITH poll AS (INSERT INTO polls DEFAULT VALUES) {GET_CHANGES}")
+            await cursor.fetch(row_count)
+        await connection.close()
+
+    for row_count, expected_ids in (1, [1, 2]), (100, []):
+        asyncio.run(fetch_rows(row_count))
+        assert peek_item_ids(node, "orders") == expected_ids
+
+
 def test_drop_does_not_wait_for_its_own_session(node):
     create_backlog(node)
     with node.connect(replication="database", autocommit=False) as connection:
