@@ -114,12 +114,13 @@ class Cluster(BaseCluster):
     nodes: list[Node]
 
     def __init__(self, binary: Path, directory: Path, base_port: int, node_count: int = 4,
-                 settings: Mapping[str, object] | None = None) -> None:
+                 settings: Mapping[str, object] | None = None, zones: Sequence[str] = ()) -> None:
         self.binary = binary
         self.directory = directory
         self.base_port = base_port
         self.nodes = []
         self._node_count = node_count
+        self._zones = zones
         self._initial_settings = settings or {}
         self._unexpected_exits: list[str] = []
 
@@ -145,6 +146,8 @@ class Cluster(BaseCluster):
         try:
             self.run_command("up", "--base-port", self.base_port, "--nodes", self._node_count,
                              *(["--node", node.name] if node else []),
+                             *(["--zones", ",".join(self._zones)]
+                               if self._zones and not self.nodes else []),
                              *(f"--set={name}={value}" for name, value in settings.items()))
         finally:
             # A failed start can leave processes that `stop` must end.

@@ -33,11 +33,11 @@ def pytest_runtest_makereport():
 
 
 @contextlib.contextmanager
-def run_cluster(binary, node_count, settings, hosts=()):
+def run_cluster(binary, node_count, settings, hosts=(), zones=()):
     """With `hosts`, the cluster comes from `cluster init` and so uses TLS."""
     directory = Path(tempfile.mkdtemp(prefix="walshift-test-"))
     with reserve_ports() as port:
-        cluster = Cluster(binary, directory, port, node_count, settings)
+        cluster = Cluster(binary, directory, port, node_count, settings, zones)
         if hosts:
             (directory / "hosts").write_text("\n".join(hosts))
             cluster.run_command("init", "--hosts", directory / "hosts", "--base-port", port,
@@ -56,8 +56,8 @@ def run_cluster(binary, node_count, settings, hosts=()):
 
 def generate_cluster_factory(binary):
     with contextlib.ExitStack() as stack:
-        yield lambda node_count=4, settings=None, hosts=(): stack.enter_context(
-            run_cluster(binary, node_count, settings, hosts))
+        yield lambda node_count=4, settings=None, hosts=(), zones=(): stack.enter_context(
+            run_cluster(binary, node_count, settings, hosts, zones))
 
 
 @pytest.fixture(scope="session")
@@ -79,7 +79,7 @@ def base_port():
 
 @pytest.fixture
 def start_cluster(walshift_binary):
-    """start_cluster(node_count=4, settings=None, hosts=()). The test fails if a node aborts."""
+    """start_cluster(node_count=4, settings=None, hosts=(), zones=()). An abort fails the test."""
     yield from generate_cluster_factory(walshift_binary)
 
 

@@ -45,6 +45,15 @@ groups:
         annotations:
           summary: "The primary cannot reach {{ $labels.standby }} at its peer_address."
 
+      # Fewer than three zones never survive the loss of one, which `cluster init` reports.
+      - alert: WalshiftZoneLossNotSurvivable
+        expr: |
+          max by (cluster_name, system_identifier) (walshift_survives_zone_loss and walshift_zones >= 3) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of a zone would stop the writes of {{ $labels.cluster_name }}. See cluster status."
+
       - alert: WalshiftReplicationLagging
         expr: |
           max by (cluster_name, system_identifier, standby) (

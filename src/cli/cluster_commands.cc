@@ -2,14 +2,17 @@
 
 #include <unistd.h>
 
+#include <set>
+
 #include "cli/directory_guards.h"
 #include "cli/node_launcher.h"
 #include "cli/node_process.h"
+#include "cli/placement.h"
 #include "cli/polling.h"
 #include "cli/problem_timer.h"
 #include "cli/status_report.h"
+#include "cli/voter_status.h"
 #include "common/memory_budget.h"
-#include "consensus/membership.h"
 #include "server/cluster_creation.h"
 #include "server/http/credentials.h"
 #include "server/http/http_server.h"
@@ -30,18 +33,17 @@ constexpr Duration kOtherHostsTimeout = 2s;
 // election needs all of them, and so does one that waits for absent nodes.
 bool can_have_primary(const Json& cluster) {
   const Json& nodes = cluster["nodes"];
-  size_t running_count = 0;
   bool is_new = true;
   for (const Json& node : nodes) {
     if (node["role"] == "primary" && !has_problem(node, "no_quorum")) {
       return true;
     }
-    running_count += node["pid"].is_null() ? 0 : 1;
     is_new &= node.value("term", Term{0}) == 0;
   }
   const bool is_waiting = has_problem(cluster, "election_wait");
-  return is_new || is_waiting ? running_count == nodes.size()
-                              : running_count >= consensus::get_election_quorum(nodes.size());
+  const auto is_running = [](const Json& node) { return !node["pid"].is_null(); };
+  return is_new || is_waiting ? std::ranges::all_of(nodes, is_running)
+                              : can_elect(cluster, is_running);
 }
 
 // Returns the first of `nodes` that is not ready and can become so, or nullptr.
@@ -121,6 +123,21 @@ void check_data_exists(const std::vector<NodeLayout>& nodes) {
   }
 }
 
+void warn_of_ignored_zones(const std::vector<NodeLayout>& nodes, const ClusterOptions& options) {
+  const auto is_different = [&](const NodeLayout& node) {
+    return !std::ranges::equal(node.configuration.members, options.zones, {},
+                               &server::MemberConfiguration::zone);
+  };
+  if (const auto node = std::ranges::find_if(nodes, is_different);
+      !options.zones.empty() && node != nodes.end()) {
+    fmt::print(
+        stderr,
+        "walshift: warning: --zones does not apply to {}, which exists; use walshift cluster "
+        "alter-node\n",
+        node->get_short_cluster_name());
+  }
+}
+
 // Creates the missing clusters, and updates the settings of the selected nodes, which it returns.
 std::vector<NodeLayout> prepare_nodes(const Path& data_directory, const ClusterOptions& options,
                                       std::string_view node_name, std::string_view host) {
@@ -134,6 +151,7 @@ std::vector<NodeLayout> prepare_nodes(const Path& data_directory, const ClusterO
   const DirectoryLock lock(data_directory);
   const std::vector<NodeLayout> all_nodes = load_nodes(data_directory);
   std::vector<NodeLayout> nodes = select_nodes(select_host_nodes(all_nodes, host), node_name);
+  warn_of_ignored_zones(nodes, options);
   check_single_machine(nodes);
   check_local_host(nodes.front());
   check_data_exists(nodes);
@@ -180,13 +198,26 @@ void initialize_fleet(const Path& data_directory, const ClusterOptions& options)
                "host can stop a cluster or lose its data\n",
                options.node_count, options.hosts.size());
   }
-  const size_t node_count = static_cast<size_t>(options.cluster_count) * options.node_count;
+  std::set<std::string> used_hosts;
+  std::map<std::string, int> defect_counts;
+  for (const std::vector<Host>& hosts : place_clusters(options)) {
+    std::ranges::transform(hosts, std::inserter(used_hosts, used_hosts.end()), &Host::name);
+    ++defect_counts[find_placement_defect(hosts)];
+  }
+  const auto is_used = [&](const Host& host) { return used_hosts.contains(host.name); };
   fmt::print(
-      "Configured {} cluster(s) with {} node(s) on the first {} host(s).\n"
+      "Configured {} cluster(s) with {} node(s) on {}.\n"
       "Copy \"{}\" to each of them, with its file modes, and run there:\n"
       "  walshift cluster up --data-directory DIRECTORY --host HOST\n",
-      options.cluster_count, node_count, std::min(node_count, options.hosts.size()),
+      options.cluster_count, options.cluster_count * options.node_count,
+      std::ranges::is_partitioned(options.hosts, is_used)
+          ? fmt::format("the first {} host(s)", used_hosts.size())
+          : fmt::format("the hosts {}", fmt::join(used_hosts, ", ")),
       data_directory.native());
+  defect_counts.erase("");
+  for (const auto& [defect, count] : defect_counts) {
+    fmt::print("{} cluster(s) cannot survive the loss of a zone: {}.\n", count, defect);
+  }
 }
 
 void start_cluster(const Path& data_directory, const ClusterOptions& options,

@@ -5,10 +5,10 @@
 #include <re2/re2.h>
 
 #include <algorithm>
-#include <numeric>
 #include <set>
 
 #include "cli/directory_guards.h"
+#include "cli/placement.h"
 #include "common/crypto.h"
 #include "common/error.h"
 #include "node/initialization_marker.h"
@@ -22,22 +22,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// With at least this many nodes, the last one cascades from the one before it.
-constexpr int kMinCascadingNodeCount = 4;
-
 std::string format_node_name(int index) { return fmt::format("node{}", index + 1); }
-
-// Assigns nodes to hosts round-robin. Whenever a cluster ends on the last host, the sequence
-// shifts by one, so that the first primaries are spread evenly too.
-std::string choose_host(const ClusterOptions& options, int cluster_index, int node_index) {
-  if (options.hosts.empty()) {
-    return "127.0.0.1";
-  }
-  const int host_count = static_cast<int>(options.hosts.size());
-  const int first_index = cluster_index * options.node_count;
-  const int shift = first_index / std::lcm(options.node_count, host_count);
-  return options.hosts[(first_index + shift + node_index) % host_count];
-}
 
 // Distinguishes a generated name from those in other data directories.
 std::string format_name_suffix(uint64_t system_identifier) {
@@ -66,7 +51,8 @@ std::string escape_dsn_value(const std::string& value) {
   return absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"'", "\\'"}, {" ", "\\ "}});
 }
 
-void write_cluster_files(const Path& directory, int cluster_index, const ClusterOptions& options) {
+void write_cluster_files(const Path& directory, int cluster_index, const ClusterOptions& options,
+                         const std::vector<Host>& hosts) {
   const int base_port = options.base_port + cluster_index * kPortsPerCluster;
   write_file_atomically(directory / server::kBasePortFileName, fmt::format("{}\n", base_port));
   write_file_atomically(directory / server::kLayoutVersionFileName, "2\n");
@@ -74,8 +60,7 @@ void write_cluster_files(const Path& directory, int cluster_index, const Cluster
                         fmt::format("{}\n", std::time(nullptr)));
   const auto format_address = [&](PortKind kind, int index) {
     const int port = base_port + get_port_offset(kind) + index;
-    return runtime::format_address(
-        {choose_host(options, cluster_index, index), static_cast<uint16_t>(port)});
+    return runtime::format_address({hosts[index].name, static_cast<uint16_t>(port)});
   };
   const uint64_t system_identifier = generate_random_number() >> 1;  // Clients read it as a bigint.
   server::Configuration configuration{
@@ -92,13 +77,14 @@ void write_cluster_files(const Path& directory, int cluster_index, const Cluster
 
   for (int index = 0; index < options.node_count; ++index) {
     configuration.members.push_back({static_cast<NodeId>(index + 1), format_node_name(index),
-                                     format_address(PortKind::kPeer, index)});
+                                     format_address(PortKind::kPeer, index), /*upstream=*/"",
+                                     hosts[index].zone});
   }
   if (!options.hosts.empty()) {
     configure_tls(directory, configuration);
   }
-  if (options.node_count >= kMinCascadingNodeCount) {
-    configuration.members.back().upstream = format_node_name(options.node_count - 2);
+  if (const auto cascade = choose_cascade(hosts)) {
+    configuration.members[cascade->first].upstream = format_node_name(cascade->second);
   }
   for (int index = 0; index < options.node_count; ++index) {
     configuration.node_name = format_node_name(index);
@@ -263,6 +249,7 @@ std::vector<Path> create_missing_clusters(const Path& data_directory,
   if (first_index < options.cluster_count) {
     check_creation_directory(data_directory);
   }
+  const std::vector<std::vector<Host>> placement = place_clusters(options);
   std::vector<Path> directories;
   const std::string monitoring_token = generate_secret();  // One scrape job serves all clusters.
   for (int index = first_index; index < options.cluster_count; ++index) {
@@ -271,7 +258,7 @@ std::vector<Path> create_missing_clusters(const Path& data_directory,
     fs::remove_all(temporary_directory);
     create_directories_durably(temporary_directory);
     fs::permissions(temporary_directory, fs::perms::owner_all);
-    write_cluster_files(temporary_directory, index, options);
+    write_cluster_files(temporary_directory, index, options, placement[index]);
     write_file_atomically(temporary_directory / server::kMonitoringTokenFileName,
                           monitoring_token + "\n");
     fs::rename(temporary_directory, data_directory / name);

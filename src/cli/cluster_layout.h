@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/hosts_file.h"
 #include "server/settings/configuration.h"
 
 // The files under --data-directory. Each cluster has a directory with its credentials and, for
@@ -24,7 +25,8 @@ struct ClusterOptions {
   int node_count = 4;
   int cluster_count = 1;
   std::map<std::string, std::string> settings;
-  std::vector<std::string> hosts;  // Empty for clusters on loopback.
+  std::vector<Host> hosts;         // Empty for clusters on loopback.
+  std::vector<std::string> zones;  // Of each node on loopback, or empty.
   std::string name;                // Empty for generated names.
 };
 

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "cli/node_process.h"
+#include "cli/voter_status.h"
 #include "runtime/certificate.h"
 #include "server/http/credentials.h"
 
@@ -14,9 +15,13 @@ constexpr Duration kStatusTimeout = 1200ms;
 // Returns what is known without the node's help.
 Json describe_node(const NodeLayout& node) {
   const auto pid = find_node_process(node);
+  const auto& members = node.configuration.members;
+  const auto member =
+      std::ranges::find(members, node.configuration.node_name, &server::MemberConfiguration::name);
   return {{"name", node.configuration.node_name},
           {"role", "down"},
           {"upstream", nullptr},
+          {"zone", member == members.end() || member->zone.empty() ? Json() : Json(member->zone)},
           {"pid", pid ? Json(*pid) : Json()},
           {"dsn", node.format_dsn()},
           {"http_address", node.configuration.http_address},
@@ -79,16 +84,6 @@ Lsn get_applied_lsn(const Json& node) {
   return parse_lsn(node.value("applied_lsn", "0/0")).value();
 }
 
-// Returns the newest "members" that a cluster's `nodes` report. It is empty if none answers, or if
-// they run version 0.1.0.
-Json get_newest_members(const Json& nodes) {
-  const auto is_older = [](const Json& left, const Json& right) {
-    return left.value("membership_version", int64_t{-1}) <
-           right.value("membership_version", int64_t{-1});
-  };
-  return std::max_element(nodes.begin(), nodes.end(), is_older)->value("members", Json::array());
-}
-
 // Returns the names of the members that `nodes` report and do not include.
 std::vector<std::string> list_unknown_members(const Json& nodes) {
   std::vector<std::string> names;
@@ -113,7 +108,8 @@ std::vector<std::string> list_disconnected_members(const Json& nodes, const Json
 }
 
 // Returns the problems that no single node can see, and then those of the nodes.
-Json list_problems(const Json& nodes, const std::vector<std::string>& primary_names) {
+Json list_problems(const Json& cluster, const std::vector<std::string>& primary_names) {
+  const Json& nodes = cluster["nodes"];
   Json problems = Json::array();
   const auto add_problem = [&](const Json& node_name, const Json& code, const Json& message) {
     problems.push_back({{"node", node_name}, {"code", code}, {"message", message}});
@@ -128,6 +124,13 @@ Json list_problems(const Json& nodes, const std::vector<std::string>& primary_na
                 fmt::format("this copy of the cluster's directory has no configuration for member "
                             "{}; copy the files from the machine that added it, or remove it",
                             fmt::join(names, ", ")));
+  }
+  if (const auto zone = find_only_running_zone(cluster); zone && primary_names.empty()) {
+    add_problem(
+        nullptr, "one_zone",
+        fmt::format("all running voters are in zone {}, and a commit needs two zones; start "
+                    "a voter of another zone, or see \"Lose a zone\" in the runbook",
+                    *zone));
   }
   for (const Json& node : nodes) {
     for (const Json& problem : node["problems"]) {
@@ -153,8 +156,7 @@ void add_health_and_lag(Json& cluster) {
     if (node["role"] == "primary") {
       primary_names.push_back(node["name"]);
     }
-    is_complete &=
-        node["role"] == "primary" || (node["role"] == "standby" && !node["upstream"].is_null());
+    is_complete &= is_replicating(node);
   }
   for (Json& node : cluster["nodes"]) {
     if (node["role"] != "down") {
@@ -162,7 +164,8 @@ void add_health_and_lag(Json& cluster) {
       is_complete &= node["lag_bytes"] <= kMaxHealthyLag;
     }
   }
-  cluster["problems"] = list_problems(cluster["nodes"], primary_names);
+  add_fault_tolerance(cluster);
+  cluster["problems"] = list_problems(cluster, primary_names);
   const auto& [unavailable, degraded, healthy] = kHealthNames;
   const std::string_view health_with_primary =
       is_complete && cluster["problems"].empty() ? healthy : degraded;
@@ -191,6 +194,10 @@ const Json& get_node_entry(const Json& status, const NodeLayout& node) {
 bool has_problem(const Json& entry, std::string_view code) {
   return std::ranges::any_of(entry["problems"],
                              [&](const Json& problem) { return problem["code"] == code; });
+}
+
+bool is_replicating(const Json& node) {
+  return node["role"] == "primary" || (node["role"] == "standby" && !node["upstream"].is_null());
 }
 
 server::HttpResponse send_node_request(const NodeLayout& node, const server::HttpRequest& request,

@@ -30,6 +30,9 @@ const Json& get_cluster_entry(const Json& status, const NodeLayout& node);
 // `entry` describes a node or a cluster.
 bool has_problem(const Json& entry, std::string_view code);
 
+// Returns whether `node` is the primary, or a standby that follows one.
+bool is_replicating(const Json& node);
+
 // Sends `request` to the node's http_address, with TLS if the node has a certificate directory.
 server::HttpResponse send_node_request(const NodeLayout& node, const server::HttpRequest& request,
                                        TimePoint deadline);

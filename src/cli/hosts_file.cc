@@ -8,6 +8,7 @@
 
 #include <map>
 
+#include "consensus/membership.h"
 #include "runtime/socket.h"
 
 namespace walshift::cli {
@@ -19,6 +20,22 @@ void strip_delimiters(std::string& text, char opening, char closing) {
   if (text.size() >= 2 && text.front() == opening && text.back() == closing) {
     text = text.substr(1, text.size() - 2);
   }
+}
+
+std::string strip_quotes(std::string text) {
+  strip_delimiters(text, '"', '"');
+  strip_delimiters(text, '\'', '\'');
+  return text;
+}
+
+Host parse_entry(const std::string& entry) {
+  static const RE2 kZonePattern(R"((?i)(\S+)\s+zone\s*=\s*(.*))");
+  std::string name;
+  std::string zone;
+  if (RE2::FullMatch(entry, kZonePattern, &name, &zone)) {
+    return {parse_host(strip_quotes(name)), consensus::parse_zone(strip_quotes(zone))};
+  }
+  return {parse_host(strip_quotes(entry))};
 }
 
 // Returns an empty string if `host` is valid.
@@ -54,7 +71,7 @@ std::string parse_host(std::string_view text) {
   return host;
 }
 
-std::vector<std::string> read_hosts_file(const Path& path) {
+std::vector<Host> read_hosts_file(const Path& path) {
   std::string text = read_file(path);
   if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
     throw Error(kConfigFileError, "hosts file \"{}\" is encoded as UTF-16", path.native())
@@ -63,19 +80,21 @@ std::vector<std::string> read_hosts_file(const Path& path) {
   absl::StrReplaceAll({{"\xEF\xBB\xBF", ""}, {"\xC2\xA0", " "}, {"\r\n", "\n"}, {"\r", "\n"}},
                       &text);
 
-  std::vector<std::string> hosts;
+  std::vector<Host> hosts;
   std::map<std::string, size_t> line_numbers;
   size_t line_number = 0;
   for (const absl::string_view line : absl::StrSplit(text, '\n')) {
     ++line_number;
-    std::string entry(absl::StripAsciiWhitespace(line.substr(0, line.find('#'))));
+    const std::string entry(absl::StripAsciiWhitespace(line.substr(0, line.find('#'))));
     if (entry.empty()) {
       continue;
     }
-    strip_delimiters(entry, '"', '"');
-    strip_delimiters(entry, '\'', '\'');
     try {
-      const std::string& host = hosts.emplace_back(parse_host(entry));
+      const auto& [host, zone] = hosts.emplace_back(parse_entry(entry));
+      if (zone.empty() != hosts.front().zone.empty()) {
+        throw Error(kConfigFileError, "only one of the hosts \"{}\" and \"{}\" has a zone=NAME",
+                    hosts.front().name, host);
+      }
       if (const auto [first, is_new] = line_numbers.emplace(host, line_number); !is_new) {
         throw Error(kConfigFileError, "host \"{}\" is already on line {}", host, first->second);
       }

@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <re2/re2.h>
 #include <sys/resource.h>
 
@@ -41,6 +42,7 @@ struct Arguments {
   ClusterOptions cluster;
   NodeAddition addition;
   GatewayArguments gateway;
+  std::string zone;
   bool as_json = false;
   bool repeats = false;
   bool checks_health = false;
@@ -105,8 +107,35 @@ void add_creation_options(CLI::App& command, ClusterOptions& options) {
       ->each([&](const std::string& assignment) { add_setting(options, assignment); });
 }
 
+// Returns the option, which needs the option --nodes of `command`.
+CLI::Option* add_zones_option(CLI::App& command, ClusterOptions& options) {
+  const auto set_zones = [&](const std::string& list) {
+    for (const absl::string_view name : absl::StrSplit(list, ',')) {
+      options.zones.push_back(consensus::parse_zone(std::string(absl::StripAsciiWhitespace(name))));
+    }
+    const int count = static_cast<int>(options.zones.size());
+    if (command.count("--nodes") == 0) {
+      options.node_count = std::min(count, kMaxNodeCount);
+    }
+    if (count != options.node_count) {
+      throw CLI::ValidationError(fmt::format(
+          "--zones: expected one zone for each of {} nodes, found {}", options.node_count, count));
+    }
+  };
+  return command
+      .add_option_function<std::string>("--zones", set_zones,
+                                        "The zone of each node of a new cluster, as in a,a,b,c")
+      ->type_name("LIST");
+}
+
+CLI::Option* add_zone_option(CLI::App& command, std::string& zone) {
+  return command.add_option("--zone", "The node's availability zone")
+      ->type_name("NAME")
+      ->each([&](const std::string& name) { zone = consensus::parse_zone(name); });
+}
+
 CLI::Option* add_hosts_option(CLI::App& command, ClusterOptions& options) {
-  return command.add_option("--hosts", "A file with one host name or IP address per line")
+  return command.add_option("--hosts", "A file with a line HOST or HOST zone=NAME for each host")
       ->type_name("FILE")
       ->each([&](const std::string& path) { options.hosts = read_hosts_file(path); });
 }
@@ -152,6 +181,7 @@ void add_lifecycle_commands(CLI::App& cluster, Arguments& arguments) {
       cluster, arguments, "up",
       "Create what is missing, start the nodes that are down, and wait until they are ready");
   add_creation_options(*up, options);
+  add_zones_option(*up, options);
   add_selection_options(*up, arguments);
   up->callback(
       [&] { start_cluster(arguments.path, options, arguments.node_name, arguments.host); });
@@ -221,7 +251,16 @@ void add_membership_commands(CLI::App& cluster, Arguments& arguments) {
       ->each([&](const std::string& host) { addition.host = parse_host(host); });
   add->add_option("--upstream", addition.upstream, "The standby to cascade from")
       ->type_name("NAME");
+  add_zone_option(*add, addition.zone);
   add->callback([&] { add_node(arguments.path, addition); });
+
+  CLI::App* alter =
+      add_cluster_command(cluster, arguments, "alter-node", "Change a node of a running cluster");
+  alter->add_option("--node", arguments.node_name, "The node to change")
+      ->required()
+      ->type_name("[CLUSTER/]NAME");
+  add_zone_option(*alter, arguments.zone)->required();
+  alter->callback([&] { alter_node(arguments.path, arguments.node_name, arguments.zone); });
 
   CLI::App* remove = add_cluster_command(cluster, arguments, "remove-node",
                                          "Remove a node from a running cluster");
@@ -354,8 +393,9 @@ void add_backup_commands(CLI::App& app, Arguments& arguments) {
   restore->add_option("--data-directory", arguments.path, "A directory without clusters")
       ->required()
       ->type_name("DIRECTORY");
-  add_hosts_option(*restore, arguments.cluster);
+  CLI::Option* hosts = add_hosts_option(*restore, arguments.cluster);
   add_creation_options(*restore, arguments.cluster);
+  add_zones_option(*restore, arguments.cluster)->excludes(hosts);
   restore->remove_option(restore->get_option("--clusters"));
   restore->callback([&] { restore_backup(source, arguments.path, arguments.cluster); });
 

@@ -15,7 +15,8 @@
 #include "cli/problem_timer.h"
 #include "cli/sql_connection.h"
 #include "cli/status_report.h"
-#include "consensus/membership.h"
+#include "cli/voter_status.h"
+#include "consensus/quorum.h"
 #include "node/initialization_marker.h"
 #include "runtime/address.h"
 
@@ -131,18 +132,33 @@ void restart_node(const Nodes& cluster, const NodeLayout& node,
 struct Members {
   std::vector<MemberConfiguration> entries;
   std::optional<MemberConfiguration> learner;  // A member whose addition is unfinished.
+  consensus::Membership membership;            // For quorums.
 };
 
 Members fetch_members(SqlConnection& primary) {
   Members members;
-  for (const auto& row : primary.execute_query(
-           "SELECT id, name, peer_address, upstream, state FROM pg_catalog.walshift_members")) {
-    members.entries.push_back({static_cast<NodeId>(std::stoul(row[0])), row[1], row[2], row[3]});
+  for (auto& row : primary.execute_query("SELECT * FROM pg_catalog.walshift_members")) {
+    row.resize(6);  // Before version 4 there is no zone.
+    const auto id = static_cast<NodeId>(std::stoul(row[0]));
+    members.entries.push_back({id, row[1], row[2], row[3], row[5]});
+    members.membership.members.push_back(make_counted_member(id, row[1], row[4], row[5]));
     if (row[4] == "learner" || row[4] == "joining") {
       members.learner = members.entries.back();
     }
   }
   return members;
+}
+
+// A primary of an earlier release would report only an unknown function.
+void check_zone_support(SqlConnection& primary) {
+  if (const int version =
+          std::stoi(primary.execute_query("SELECT walshift_cluster_version()")[0][0]);
+      version < static_cast<int>(kFormatVersion4)) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "zones need cluster version {}, but the cluster has version {}", kFormatVersion4,
+                version)
+        .with_hint("Upgrade every member with walshift cluster restart.");
+  }
 }
 
 // A node with an empty disk has only its configuration file to find the other members.
@@ -197,47 +213,52 @@ NodeLayout make_node_layout(NodeLayout node, const MemberConfiguration& member) 
   return node;
 }
 
-// Without `node`, the cluster must still be able to commit and to elect a primary. The quorum is
-// that of the primary's `members`, because the local files can be stale.
-void check_redundancy(const Nodes& cluster, const NodeLayout& node, Members members) {
-  std::erase(members.entries, members.learner);
-  const size_t required_count = consensus::get_election_quorum(members.entries.size());
-  const size_t commit_quorum = consensus::get_commit_quorum(members.entries.size());
-  std::erase_if(members.entries, [&](const MemberConfiguration& member) {
-    return member.name == node.configuration.node_name;
-  });
-  const auto is_other_voter = [&](const NodeLayout& other) {
-    return std::ranges::count(members.entries, other.configuration.node_name,
-                              &MemberConfiguration::name) > 0;
+// Without `node`, the cluster must still be able to commit and to elect a primary. The quorums are
+// those of the primary's members, because the local files can be stale.
+void check_redundancy(const Nodes& cluster, const NodeLayout& node, SqlConnection& primary) {
+  using consensus::Quorum;
+  consensus::Membership membership = fetch_members(primary).membership;
+  const auto are_others_quorum = [&](Quorum quorum, const auto& is_included) {
+    return is_quorum(membership, quorum, [&](NodeId id) {
+      const std::string& name = membership.find_member(id)->name;
+      return name != node.configuration.node_name && is_included(name);
+    });
   };
-  const auto has_enough_nodes = [&] {
-    return std::cmp_greater_equal(
-        std::ranges::count_if(select_by_role(cluster, {"primary", "standby"}), is_other_voter),
-        required_count);
+  const auto wait_for_quorum = [&](Quorum quorum, std::string_view description,
+                                   bool (*is_ready)(const Json& entry)) {
+    const auto has_quorum = [&] {
+      membership = fetch_members(primary).membership;
+      const Json nodes = fetch_status(cluster)["clusters"][0]["nodes"];
+      return are_others_quorum(quorum, [&](const std::string& name) {
+        const Json* entry = find_by_name(nodes, name);
+        return entry != nullptr && is_ready(*entry);
+      });
+    };
+    return wait_until(has_quorum, std::string(description), make_deadline(kQuorumTimeout));
   };
-  if (required_count > members.entries.size() ||
-      !wait_until(has_enough_nodes, "the other nodes", make_deadline(kQuorumTimeout))) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "cannot restart {} without downtime: fewer than {} other nodes are ready",
-                node.get_qualified_name(), required_count)
+  const auto make_error = [&](Quorum quorum, std::string_view condition) {
+    const std::vector<std::string_view> voters(
+        std::ranges::count_if(membership.members, &consensus::Member::has_vote));
+    return Error(sql_state::kObjectNotInPrerequisiteState,
+                 "cannot restart {} without downtime: {} {}", node.get_qualified_name(),
+                 spans_zones(membership) ? "too few other nodes or zones"
+                                         : fmt::format("fewer than {} other nodes",
+                                                       count_quorum_prefix(quorum, voters)),
+                 condition);
+  };
+  const bool can_have_quorum =
+      are_others_quorum(Quorum::kElection, [](auto&) { return true; }) ||
+      !std::ranges::all_of(membership.members, &consensus::Member::has_vote);
+  if (!can_have_quorum || !wait_for_quorum(Quorum::kElection, "the other nodes", is_replicating)) {
+    throw make_error(Quorum::kElection, "are ready")
         .with_hint("Start the nodes that are down, or use walshift cluster down and up.");
   }
-  const auto can_others_commit = [&] {
-    const Json status = fetch_status(cluster);
-    const auto can_store_commits = [&](const NodeLayout& other) {
-      const Json& entry = get_node_entry(status, other);
-      return is_other_voter(other) && entry["lag_bytes"] <= kMaxHealthyLag &&
-             !has_problem(entry, "disk_full") && !has_problem(entry, "replication_stalled");
-    };
-    return std::cmp_greater_equal(
-        std::ranges::count_if(select_by_role(cluster, {"primary", "standby"}), can_store_commits),
-        commit_quorum);
+  const auto can_store_commits = [](const Json& entry) {
+    return is_replicating(entry) && entry["lag_bytes"] <= kMaxHealthyLag &&
+           !has_problem(entry, "disk_full") && !has_problem(entry, "replication_stalled");
   };
-  if (!wait_until(can_others_commit, "the other nodes to catch up",
-                  make_deadline(kQuorumTimeout))) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "cannot restart {} without downtime: fewer than {} other nodes can store commits",
-                node.get_qualified_name(), commit_quorum)
+  if (!wait_for_quorum(Quorum::kCommit, "the other nodes to catch up", can_store_commits)) {
+    throw make_error(Quorum::kCommit, "can store commits")
         .with_hint("See their lag and problems with walshift cluster status.");
   }
 }
@@ -338,6 +359,9 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
   }
 
   SqlConnection primary = connect_to_primary(cluster);
+  if (!addition.zone.empty()) {
+    check_zone_support(primary);
+  }
   const Members members = fetch_members(primary);
   // A started node gets its vote also if this command is interrupted. The marker keeps a repeated
   // command from adding a second one.
@@ -354,13 +378,20 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
     member.id = std::stoul(primary.execute_query("SELECT walshift_next_node_id()")[0][0]);
     member.name = choose_node_name(members.entries.back(), member.id);
     member.peer_address = runtime::format_address({host, choose_peer_port(first_node, members)});
-    primary.execute_query(
-        "SELECT walshift_add_node($1, $2, $3, $4)",
-        {std::to_string(member.id), member.name, member.peer_address, addition.upstream});
+    std::vector<std::string> arguments{std::to_string(member.id), member.name, member.peer_address,
+                                       addition.upstream};
+    if (!addition.zone.empty()) {  // A primary of an earlier release has no such parameter.
+      arguments.push_back(addition.zone);
+    }
+    primary.execute_query(addition.zone.empty() ? "SELECT walshift_add_node($1, $2, $3, $4)"
+                                                : "SELECT walshift_add_node($1, $2, $3, $4, $5)",
+                          arguments);
   } else if (runtime::parse_address(member.peer_address).host != host) {
     throw Error(sql_state::kObjectInUse, "{} at {} is still being added", member.name,
                 member.peer_address)
         .with_hint("Start that node and let it catch up, or remove it.");
+  } else if (!addition.zone.empty()) {
+    primary.execute_query("SELECT walshift_alter_node($1, $2)", {member.name, addition.zone});
   }
 
   const NodeLayout node = make_node_layout(first_node, member);
@@ -388,6 +419,19 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
       node.get_qualified_name() + " to get its vote");
   std::filesystem::remove(get_marker_path(member));
   fmt::print("{} is a voter.\n", node.get_qualified_name());
+}
+
+void alter_node(const Path& data_directory, std::string_view node_name, const std::string& zone) {
+  const NodeLayout node = select_one_node(data_directory, node_name);
+  const DirectoryLock lock(data_directory);
+  const Nodes cluster = select_cluster_members(load_nodes(data_directory), {node});
+  check_file_owners(cluster);
+  SqlConnection primary = connect_to_primary(cluster);
+  check_zone_support(primary);
+  primary.execute_query("SELECT walshift_alter_node($1, $2)", {node.configuration.node_name, zone});
+  save_members(cluster, fetch_members(primary));
+  fmt::print("{} is in zone {}. The cluster {}.\n", node.get_qualified_name(), zone,
+             format_fault_tolerance(fetch_status(cluster)["clusters"][0]));
 }
 
 void remove_node(const Path& data_directory, std::string_view node_name) {
@@ -418,9 +462,9 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
   std::ranges::partition(nodes, std::not_fn(is_primary));
   for (const NodeLayout& node : nodes) {
     const Nodes cluster = select_cluster_members(all_nodes, {node});
-    const SqlConnection lock_holder = reserve_standby(
-        data_directory, cluster, node,
-        [&](SqlConnection& primary) { check_redundancy(cluster, node, fetch_members(primary)); });
+    const SqlConnection lock_holder =
+        reserve_standby(data_directory, cluster, node,
+                        [&](SqlConnection& primary) { check_redundancy(cluster, node, primary); });
     std::optional<DirectoryLock> lock(std::in_place, data_directory);
     if (!find_node_process(node)) {
       throw Error(sql_state::kObjectNotInPrerequisiteState, "{} has stopped meanwhile",

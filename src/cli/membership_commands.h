@@ -10,9 +10,11 @@ struct NodeAddition {
   std::string cluster_name;  // May be empty if there is one cluster.
   std::string host;          // Empty for this machine, on which the node is also started.
   std::string upstream;      // Empty for the primary.
+  std::string zone;          // Empty if the cluster has no zones.
 };
 
 void add_node(const Path& data_directory, const NodeAddition& addition);
+void alter_node(const Path& data_directory, std::string_view node_name, const std::string& zone);
 void remove_node(const Path& data_directory, std::string_view node_name);
 
 // Restarts the selected nodes that run on this machine, with this program's binary.

@@ -130,6 +130,9 @@ void initialize_first_primary(std::vector<NodeLayout> nodes) {
   const Term term = wal.get_insert_position().term + 1;
   const slot::Command restore{.operation = slot::Operation::kRestore, .time = get_wall_time()};
   wal.begin_term(term);
+  if (membership.get_required_version() > wal.get_cluster_version()) {
+    std::ignore = wal.append_cluster_version(membership.get_required_version(), term);
+  }
   std::ignore = wal.append(wal::RecordType::kMembership,
                            encode_membership(membership, wal.get_cluster_version()), term);
   wal.wait_for_flush(
@@ -150,7 +153,7 @@ void check_seeded_membership(const Path& directory, NodeId node_id) {
   const consensus::Membership membership =
       consensus::decode_membership(history.get_memberships().back().payload);
   if (std::ranges::all_of(membership.members, [&](const consensus::Member& member) {
-        return member.id == node_id || member.state == consensus::VotingState::kLearner;
+        return member.id == node_id || !member.has_vote();
       })) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot seed a node from a backup in which it is the only voter")

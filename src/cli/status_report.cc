@@ -41,6 +41,19 @@ std::string format_detail(const Json& node) {
   return names.empty() ? "-" : fmt::format("slots: {}", fmt::join(names, ", "));
 }
 
+// Returns 0 if no node has a zone.
+size_t get_zone_column_width(const Json& status) {
+  size_t width = 0;
+  for (const Json& cluster : status["clusters"]) {
+    for (const Json& node : cluster["nodes"]) {
+      if (!node["zone"].is_null()) {
+        width = std::max({width, format_cell(node, "zone").size(), std::strlen("ZONE")});
+      }
+    }
+  }
+  return width;
+}
+
 void sort_by_health(Json& status) {
   Json sorted_clusters = Json::array();
   for (const std::string_view health : kHealthNames) {
@@ -63,6 +76,19 @@ void print_health_summary(const Json& clusters) {
   fmt::print("Clusters: {}\n", fmt::join(counts, ", "));
 }
 
+// Prints one line for all clusters that have the same tolerance.
+void print_fault_tolerance(const Json& clusters) {
+  std::map<std::string, std::vector<std::string>> names;
+  for (const Json& cluster : clusters) {
+    if (cluster["health"] != "unavailable") {
+      names[format_fault_tolerance(cluster)].push_back(cluster["name"]);
+    }
+  }
+  for (const auto& [text, cluster_names] : names) {
+    fmt::print("Tolerance of {}: {}.\n", fmt::join(cluster_names, ", "), text);
+  }
+}
+
 }  // namespace
 
 std::string format_problem(const Json& cluster, const Json& problem) {
@@ -71,18 +97,40 @@ std::string format_problem(const Json& cluster, const Json& problem) {
                      format_cell(problem, "code"), format_cell(problem, "message"));
 }
 
+std::string format_fault_tolerance(const Json& cluster) {
+  auto failures = cluster["critical_nodes"].get<std::vector<std::string>>();
+  for (const Json& zone : cluster["critical_zones"]) {
+    failures.push_back("zone " + zone.get<std::string>());
+  }
+  std::string text = cluster["survives_zone_loss"] == true ? "survives the loss of any zone"
+                                                           : "does not survive the loss of a zone";
+  if (std::ranges::any_of(cluster["nodes"],
+                          [](const Json& node) { return node["zone"].is_null(); })) {
+    text += ", because not every node has a zone";
+  }
+  if (!failures.empty()) {
+    text += fmt::format("; writes would stop without {}", fmt::join(failures, ", or "));
+  }
+  return text;
+}
+
 void print_status_table(const Json& status) {
   constexpr std::string_view kRowFormat =
-      "{:<11} {:<11} {:<6} {:<10} {:<8} {:<9} {:<5} {:<10} {:<21} {}\n";
+      "{:<11} {:<11} {:<6} {:<10} {:<8} {:<9} {:<5} {:<10} {:<21} {}{}\n";
+  const size_t zone_width = get_zone_column_width(status);
+  const auto format_zone = [&](std::string_view zone) {
+    return zone_width == 0 ? "" : fmt::format("{:<{}} ", zone, zone_width);
+  };
   fmt::print(kRowFormat, "CLUSTER", "HEALTH", "NODE", "ROLE", "UPSTREAM", "WAL LEVEL", "TERM",
-             "LAG BYTES", "ADDRESS", "DETAIL");
+             "LAG BYTES", "ADDRESS", format_zone("ZONE"), "DETAIL");
   for (const Json& cluster : status["clusters"]) {
     for (const Json& node : cluster["nodes"]) {
       fmt::print(kRowFormat, format_cell(cluster, "name"), format_cell(cluster, "health"),
                  format_cell(node, "name"), format_cell(node, "role"),
                  format_cell(node, "upstream"), format_cell(node, "effective_wal_level"),
                  format_cell(node, "term"), format_cell(node, "lag_bytes"),
-                 format_cell(node, "listen_address"), format_detail(node));
+                 format_cell(node, "listen_address"), format_zone(format_cell(node, "zone")),
+                 format_detail(node));
     }
   }
   for (const Json& cluster : status["clusters"]) {
@@ -109,6 +157,7 @@ bool print_cluster_status(const Path& data_directory, bool as_json, bool repeats
       }
       print_health_summary(status["clusters"]);
       print_status_table(status);
+      print_fault_tolerance(status["clusters"]);
     }
     std::fflush(stdout);
   } while (repeats);

@@ -14,4 +14,7 @@ void print_status_table(const Json& status);
 // Returns whether every cluster is healthy.
 bool print_cluster_status(const Path& data_directory, bool as_json, bool repeats);
 
+// Returns a phrase about the single failures that would stop the writes of `cluster`.
+std::string format_fault_tolerance(const Json& cluster);
+
 }  // namespace walshift::cli

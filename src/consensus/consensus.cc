@@ -126,9 +126,9 @@ const Member& Consensus::get_own_member() const {
   return *std::ranges::find(configuration_.initial_members, configuration_.node_id, &Member::id);
 }
 
-bool Consensus::has_responsive_quorum(const Membership& membership, QuorumRule rule,
+bool Consensus::has_responsive_quorum(const Membership& membership, Quorum quorum,
                                       TimePoint now) const {
-  return has_quorum(membership, rule, [&](const MemberState& peer) {
+  return has_quorum(membership, quorum, [&](const MemberState& peer) {
     return peer.is_responsive_voter(now - get_lease_duration());
   });
 }

@@ -1,15 +1,17 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <random>
 #include <vector>
 
-#include "common/history_epoch.h"
 #include "consensus/link_quality.h"
+#include "consensus/member_state.h"
+#include "consensus/membership_policy.h"
 #include "consensus/messages.h"
+#include "consensus/quorum.h"
 #include "consensus/replay_progress.h"
+#include "consensus/topology.h"
 #include "consensus/witness.h"
 
 namespace walshift::consensus {
@@ -101,54 +103,6 @@ class Environment {
   virtual void publish_lease_expiry(TimePoint lease_expiry) = 0;
 };
 
-// What a node knows about a member, which may be the node itself.
-struct MemberState {
-  NodeId id = kNoNode;
-  bool is_connected = false;
-  FormatVersion version = kFormatVersion1;  // Negotiated by the latest connection.
-
-  // The committed WAL on the member's disk, by the latest report and by the highest one.
-  Lsn durable_lsn = kInvalidLsn;
-  Lsn highest_durable_lsn = kInvalidLsn;
-  EpochReport epoch_report;
-
-  // Replies to this node's probes.
-  bool has_replied = false;
-  bool is_recovering = false;
-  bool has_reported_term_zero = false;
-  bool has_confirmed_term = false;
-
-  // From the member's latest request for a vote.
-  std::optional<wal::LogPosition> reported_log_end;
-
-  // When this node sent the latest request that the member granted.
-  TimePoint pre_vote_requested_at = kNever;
-  TimePoint vote_requested_at = kNever;
-
-  // Maintained by the primary, for its term.
-  struct Progress {
-    Acknowledgment acknowledgment;
-    TimePoint acknowledged_at = kNever;
-    // The primary's log end at sampled_at. It is sampled again when the member has flushed it.
-    Lsn sampled_lsn = kInvalidLsn;
-    TimePoint sampled_at = kNever;
-    bool is_lagging = false;
-    TimePoint late_sync_at = kNever;  // When it was last more than one heartbeat interval behind.
-    Duration sync_advantage{};        // For how long it has synced much faster than the primary.
-  } progress;
-
-  bool is_responsive_voter(TimePoint since) const {
-    return is_connected && progress.acknowledgment.is_voter && progress.acknowledged_at > since;
-  }
-
-  void record_durable_lsn(Lsn lsn, Term term) {
-    durable_lsn = lsn;
-    highest_durable_lsn = std::max(highest_durable_lsn, lsn);
-    const bool is_same_epoch = get_history_epoch(term) == get_history_epoch(epoch_report.term);
-    epoch_report = {term, is_same_epoch ? std::max(epoch_report.durable_lsn, lsn) : lsn};
-  }
-};
-
 // One node's part of Raft, with pre-vote, leases and leadership transfer. It decides who may write
 // and what is committed; the records themselves travel outside it (docs/replication.md).
 //
@@ -200,10 +154,11 @@ class Consensus {
   // Returns whether this node is the primary and its previous change of membership has committed.
   bool can_change_membership(TimePoint now) const;
 
-  // Both require can_change_membership, and throw an Error, with no effect, to refuse. A new member
-  // is a learner until it has caught up. `id` must be a member.
+  // These require can_change_membership, and throw an Error, with no effect, to refuse. A new
+  // member is a learner until it has caught up. `id` must be a member.
   void add_member(const Member& member, TimePoint now);
   void remove_member(NodeId id, TimePoint now);
+  void change_zone(NodeId id, const std::string& zone, TimePoint now);
 
   // Returns the node to stream WAL from, or kNoNode.
   NodeId get_upstream_id() const;
@@ -222,9 +177,14 @@ class Consensus {
   bool has_backlog() const;
   Lsn get_heartbeat_commit_lsn() const { return heartbeat_commit_lsn_; }
 
-  // Returns how many of the nodes that stream WAL from this one a commit needs, or SIZE_MAX if it
-  // may need all of them.
-  size_t count_required_receivers() const;
+  Topology get_topology() const {
+    return {announced_membership_, members_, configuration_.node_id, primary_id_};
+  }
+
+  // Like that of the Topology, but a transfer needs every receiver.
+  size_t count_required_receivers() const {
+    return transfer_ ? SIZE_MAX : get_topology().count_required_receivers();
+  }
 
   // Returns whether the log may be extended to `end` with records from an upstream.
   bool can_replicate(wal::LogPosition end) const;
@@ -311,12 +271,12 @@ class Consensus {
 
   // Returns whether this node and the peers that satisfy `predicate` are a quorum.
   template <typename Predicate>
-  bool has_quorum(const Membership& membership, QuorumRule rule, Predicate predicate) const {
-    return membership.find_quorum_value(rule, [&](NodeId id) {
+  bool has_quorum(const Membership& membership, Quorum quorum, Predicate predicate) const {
+    return is_quorum(membership, quorum, [&](NodeId id) {
       return id == configuration_.node_id || std::invoke(predicate, members_.at(id));
     });
   }
-  bool has_responsive_quorum(const Membership& membership, QuorumRule rule, TimePoint now) const;
+  bool has_responsive_quorum(const Membership& membership, Quorum quorum, TimePoint now) const;
 
   // reconfiguration.cc
   void process_message(MemberState& sender, const Removal& removal, TimePoint now);
@@ -327,7 +287,8 @@ class Consensus {
   void append_membership(const Membership& membership, TimePoint now);
   bool is_membership_committed() const { return commit_lsn_ > membership_lsn_; }
   bool can_append_membership(TimePoint now) const;
-  bool is_available(const Membership& membership, TimePoint now) const;
+  MembershipPolicy get_membership_policy(TimePoint now) const;
+  void check_cluster_version(const Membership& next) const;
   void continue_membership_change(TimePoint now);
   void raise_cluster_version();
 
@@ -399,12 +360,11 @@ class Consensus {
   void process_message(MemberState& sender, const Resignation& resignation, TimePoint now);
   bool try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat, TimePoint now);
   void send_acknowledgment();
-  bool can_commit_without(NodeId upstream_id) const;
 
   const Configuration configuration_;
   Environment& environment_;
   Witness& witness_;
-  std::map<NodeId, MemberState> members_;  // Includes former members.
+  MemberStates members_;  // Includes former members.
   std::minstd_rand random_;
 
   Membership membership_;         // The last one in the local log. It defines the quorums.

@@ -84,7 +84,7 @@ void Consensus::compare_syncs(TimePoint now) {
 }
 
 bool Consensus::can_standbys_elect(TimePoint now) const {
-  return membership_.find_quorum_value(get_election_quorum, [&](NodeId id) {
+  return is_quorum(membership_, Quorum::kElection, [&](NodeId id) {
     return id != configuration_.node_id &&
            members_.at(id).is_responsive_voter(now - get_lease_duration());
   });
@@ -105,8 +105,8 @@ bool Consensus::are_standby_links_lossless() const {
 
 // Returns whether every commit needs a link that loses packets, in either direction.
 bool Consensus::are_own_links_lossy() const {
-  return has_quorum(membership_, get_commit_quorum, &MemberState::is_connected) &&
-         !has_quorum(membership_, get_commit_quorum, [&](const MemberState& peer) {
+  return has_quorum(membership_, Quorum::kCommit, &MemberState::is_connected) &&
+         !has_quorum(membership_, Quorum::kCommit, [&](const MemberState& peer) {
            const Acknowledgment& report = peer.progress.acknowledgment;
            return peer.is_connected && !report.has_lossy_primary_link &&
                   environment_.get_link_quality(peer.id) != LinkQuality::kLossy;

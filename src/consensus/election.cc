@@ -82,13 +82,13 @@ void Consensus::count_votes(TimePoint now) {
       state_.term == 0 ||
       (catch_up_lsn_ == kInvalidLsn && now < became_voter_at_ + configuration_.election_timeout);
   const auto is_unanimous = [&] {
-    return has_quorum(membership_, get_unanimous_quorum, [&](const MemberState& peer) {
+    return has_quorum(membership_, Quorum::kUnanimous, [&](const MemberState& peer) {
       return has_pre_voted(peer) || (peer.is_recovering && state_.term > 0);
     });
   };
-  if (is_candidate_ && has_quorum(membership_, get_election_quorum, has_voted)) {
+  if (is_candidate_ && has_quorum(membership_, Quorum::kElection, has_voted)) {
     become_primary(now);
-  } else if (pre_vote_started_at_ && has_quorum(membership_, get_election_quorum, has_pre_voted) &&
+  } else if (pre_vote_started_at_ && has_quorum(membership_, Quorum::kElection, has_pre_voted) &&
              (!needs_unanimity || is_unanimous())) {
     start_election(VoteKind::kVote, now);
   }

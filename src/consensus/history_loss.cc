@@ -18,7 +18,7 @@ void Consensus::force_election(TimePoint now) {
   }
   load_membership();
   // The absent members could otherwise be a commit quorum, with a primary of their own.
-  if (!has_quorum(announced_membership_, get_election_quorum, &MemberState::is_connected)) {
+  if (!has_quorum(announced_membership_, Quorum::kElection, &MemberState::is_connected)) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot force an election: this node does not reach a majority of the members");
   }
@@ -32,13 +32,13 @@ void Consensus::continue_forced_start(TimePoint now) {
   const bool is_restored =
       get_history_epoch(state_.term) == get_history_epoch(environment_.get_insert_position().term);
   if (is_restored) {
-    if (!has_quorum(membership_, get_commit_quorum, &MemberState::has_replied)) {
+    if (!has_quorum(membership_, Quorum::kCommit, &MemberState::has_replied)) {
       return;
     }
     forced_start_deadline_ =
         std::min(forced_start_deadline_, now + configuration_.election_timeout);
     if (now < forced_start_deadline_ &&
-        !has_quorum(membership_, get_unanimous_quorum, &MemberState::has_replied)) {
+        !has_quorum(membership_, Quorum::kUnanimous, &MemberState::has_replied)) {
       return;
     }
     state_.term = get_next_epoch_term(state_.term);

@@ -2,12 +2,25 @@
 
 #include <absl/strings/ascii.h>
 
+#include "common/check.h"
 #include "common/codec.h"
 
 namespace walshift::consensus {
 namespace {
 
 constexpr size_t kMaxNameLength = 63;
+
+void check_name(std::string_view subject, std::string_view name) {
+  const auto is_name_character = [](char character) {
+    return absl::ascii_isalnum(character) || character == '_' || character == '-';
+  };
+  if (name.empty() || name.size() > kMaxNameLength ||
+      !std::ranges::all_of(name, is_name_character)) {
+    throw Error(sql_state::kInvalidName,
+                "{} \"{}\" must have 1 to {} letters, digits, underscores or hyphens", subject,
+                name, kMaxNameLength);
+  }
+}
 
 Membership make_next_version(Membership membership) {
   ++membership.version;
@@ -54,30 +67,32 @@ const Member& Membership::get_member(std::string_view name) const {
 
 bool Membership::has_voter(NodeId id) const {
   const Member* member = find_member(id);
-  return member != nullptr &&
-         (member->state == VotingState::kVoter || member->state == VotingState::kJoining);
+  return member != nullptr && member->is_in(VoterSet::kNew);
 }
 
 bool Membership::is_joint() const {
   return std::ranges::any_of(members, [](const Member& member) {
-    return member.state == VotingState::kJoining || member.state == VotingState::kLeaving;
+    return member.is_in(VoterSet::kOld) != member.is_in(VoterSet::kNew) || member.previous_zone;
   });
 }
 
+FormatVersion Membership::get_required_version() const {
+  const bool has_zone =
+      std::ranges::any_of(members, [](const Member& member) { return !member.zone.empty(); });
+  return has_zone ? kFormatVersion4 : kFormatVersion1;
+}
+
 Membership Membership::add_learner(Member member) const {
-  const auto is_name_character = [](char character) {
-    return absl::ascii_isalnum(character) || character == '_' || character == '-';
-  };
-  if (member.name.empty() || member.name.size() > kMaxNameLength ||
-      !std::ranges::all_of(member.name, is_name_character)) {
-    throw Error(sql_state::kInvalidName,
-                "member name \"{}\" must have 1 to {} letters, digits, underscores or hyphens",
-                member.name, kMaxNameLength);
-  }
+  check_name("member name", member.name);
   for (const Member& other : members) {
     if (other.name == member.name || other.peer_address == member.peer_address) {
       throw Error(sql_state::kDuplicateObject, "member \"{}\" at {} has the same name or address",
                   other.name, other.peer_address);
+    }
+    if (member.zone.empty() && !other.zone.empty()) {
+      throw Error(sql_state::kInvalidParameterValue,
+                  R"(member "{}" needs a zone, because member "{}" has the zone "{}")", member.name,
+                  other.name, other.zone);
     }
   }
   if (member.id != highest_id + 1) {
@@ -113,7 +128,7 @@ Membership Membership::begin_removal(NodeId id) const {
       member.upstream = removed_member.upstream;
     }
   }
-  if (removed_member.state == VotingState::kLearner) {
+  if (!removed_member.has_vote()) {
     erase_member(next, id);
   } else {
     removed_member.state = VotingState::kLeaving;
@@ -121,9 +136,20 @@ Membership Membership::begin_removal(NodeId id) const {
   return next;
 }
 
+Membership Membership::begin_zone_change(NodeId id, std::string zone) const {
+  Membership next = make_next_version(*this);
+  Member& member = get_mutable_member(next, id);
+  if (member.has_vote()) {
+    member.previous_zone = member.zone;
+  }
+  member.zone = std::move(zone);
+  return next;
+}
+
 Membership Membership::finish_change() const {
   Membership next = make_next_version(*this);
   for (const Member& member : members) {
+    get_mutable_member(next, member.id).previous_zone.reset();
     if (member.state == VotingState::kLeaving) {
       erase_member(next, member.id);
     } else if (member.state == VotingState::kJoining) {
@@ -133,12 +159,18 @@ Membership Membership::finish_change() const {
   return next;
 }
 
+std::string parse_zone(std::string_view text) {
+  check_name("zone", text);
+  return absl::AsciiStrToLower(std::string(text));
+}
+
 Membership make_initial_membership(std::vector<Member> members) {
   std::ranges::sort(members, {}, &Member::id);
   return {.highest_id = members.back().id, .members = std::move(members)};
 }
 
 std::string encode_membership(const Membership& membership, FormatVersion version) {
+  WALSHIFT_CHECK(version >= membership.get_required_version());
   return codec::encode(membership, version);
 }
 
@@ -150,6 +182,13 @@ std::string format_membership(const Membership& membership) {
   std::string text;
   for (const Member& member : membership.members) {
     text += (text.empty() ? "" : ", ") + member.name;
+    if (member.previous_zone) {
+      text +=
+          fmt::format(" [{} to {}]", member.previous_zone->empty() ? "none" : *member.previous_zone,
+                      member.zone);
+    } else if (!member.zone.empty()) {
+      text += fmt::format(" [{}]", member.zone);
+    }
     if (member.state != VotingState::kVoter) {
       text += fmt::format(" ({})", get_voting_state_name(member.state));
     }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <optional>
 #include <string>
@@ -14,21 +12,10 @@
 namespace walshift::consensus {
 
 inline constexpr size_t kMaxMemberCount = 16;
+inline constexpr int32_t kDefaultPriority = 1;
 
-// Maps the size of a set of voters to the number of them that a decision needs.
-using QuorumRule = size_t (*)(size_t voter_count);
-
-constexpr size_t get_election_quorum(size_t voter_count) { return voter_count / 2 + 1; }
-
-// Intersects every election quorum, and survives the loss of one disk. Also the lease quorum.
-constexpr size_t get_commit_quorum(size_t voter_count) {
-  return voter_count == 2 ? 2 : (voter_count + 1) / 2;
-}
-
-// The smallest size that intersects every election quorum.
-constexpr size_t get_recovery_quorum(size_t voter_count) { return (voter_count + 1) / 2; }
-
-constexpr size_t get_unanimous_quorum(size_t voter_count) { return voter_count; }
+// The two differ only in a joint membership.
+enum class VoterSet { kOld, kNew };
 
 enum class VotingState : uint8_t {
   kVoter,
@@ -49,14 +36,30 @@ struct Member {
   std::string peer_address;   // host:port
   NodeId upstream = kNoNode;  // The standby that it cascades from; kNoNode means the primary.
   VotingState state = VotingState::kVoter;
+  std::string zone;                          // Empty if it has none.
+  std::optional<std::string> previous_zone;  // Its zone in the old set, while the zone changes.
+  int32_t priority = kDefaultPriority;
 
   bool operator==(const Member&) const = default;
-  auto get_fields() { return std::tie(id, name, peer_address, upstream, state); }
+  auto get_fields() {
+    return std::tie(id, name, peer_address, upstream, state, codec::kSinceVersion4, zone,
+                    previous_zone, priority);
+  }
+
+  bool is_in(VoterSet set) const {
+    return state == VotingState::kVoter ||
+           state == (set == VoterSet::kNew ? VotingState::kJoining : VotingState::kLeaving);
+  }
+  bool has_vote() const { return is_in(VoterSet::kOld) || is_in(VoterSet::kNew); }
+  std::string_view get_zone(VoterSet set) const {
+    return set == VoterSet::kOld && previous_zone ? *previous_zone : zone;
+  }
 };
 
-// The payload of a membership record. While a member is joining or leaving, the membership is
-// joint: each decision needs a quorum of the old voters and one of the new. Raft's direct change by
-// one voter would be unsafe, because a commit quorum can be less than a majority.
+// The payload of a membership record. While a voter joins, leaves or changes its zone, the
+// membership is joint: each decision needs a quorum (quorum.h) of the old voters and one of the
+// new. Raft's direct change by one voter would be unsafe, because a commit quorum can be less than
+// a majority.
 struct Membership {
   uint64_t version = 0;  // Counts the membership records; 0 for the configuration file's list.
   NodeId highest_id = kNoNode;  // Of all past members too. An id is never reused.
@@ -79,23 +82,8 @@ struct Membership {
   bool has_removed(NodeId id) const { return std::ranges::count(removed_ids, id) > 0; }
   bool is_joint() const;
 
-  // Returns the highest value that `get_value(id)` reaches for a quorum of each set of voters.
-  template <typename Function>
-  auto find_quorum_value(QuorumRule get_quorum, Function get_value) const {
-    using Value = decltype(get_value(kNoNode));
-    const auto evaluate_set = [&](VotingState included_state) {
-      absl::InlinedVector<Value, kMaxMemberCount> values;
-      for (const Member& member : members) {
-        if (member.state == VotingState::kVoter || member.state == included_state) {
-          values.push_back(get_value(member.id));
-        }
-      }
-      std::ranges::sort(values, std::greater());
-      return values[get_quorum(values.size()) - 1];
-    };
-    const Value value = evaluate_set(VotingState::kJoining);
-    return is_joint() ? std::min(value, evaluate_set(VotingState::kLeaving)) : value;
-  }
+  // Returns the oldest version whose records can hold this membership.
+  FormatVersion get_required_version() const;
 
   // These return the next membership.
 
@@ -104,8 +92,13 @@ struct Membership {
   Membership begin_promotion(NodeId learner_id) const;
   // A learner is removed at once. Members that cascade from `id` inherit its upstream.
   Membership begin_removal(NodeId id) const;
+  Membership begin_zone_change(NodeId id, std::string zone) const;
   Membership finish_change() const;
 };
+
+// Returns `text` in lower case, so that two spellings of one zone do not count as two zones. Throws
+// 42602 unless it is a valid name.
+std::string parse_zone(std::string_view text);
 
 // Returns the membership of version 0.
 Membership make_initial_membership(std::vector<Member> members);
@@ -114,7 +107,7 @@ std::string encode_membership(const Membership& membership, FormatVersion versio
 // Throws XX001 for malformed input.
 Membership decode_membership(std::string_view bytes);
 
-// Returns text such as "node1, node2, node3 (joining)".
+// Returns text such as "node1 [a], node2 [a], node3 [b] (joining)".
 std::string format_membership(const Membership& membership);
 
 }  // namespace walshift::consensus

@@ -53,8 +53,8 @@ void Consensus::run_primary_timer(TimePoint now) {
   const auto is_in_contact = [&](const MemberState& peer) {
     return peer.progress.acknowledged_at > contact_threshold;
   };
-  is_forced_primary_ &= !has_responsive_quorum(membership_, get_election_quorum, now);
-  if (!is_forced_primary_ && !has_quorum(membership_, get_commit_quorum, is_in_contact)) {
+  is_forced_primary_ &= !has_responsive_quorum(membership_, Quorum::kElection, now);
+  if (!is_forced_primary_ && !has_quorum(membership_, Quorum::kCommit, is_in_contact)) {
     step_down(now);
     return;
   }
@@ -130,7 +130,7 @@ void Consensus::evaluate_quorum(TimePoint now) {
   get_member(configuration_.node_id).progress.acknowledgment = {
       state_.term, now, witness_.flush_position, kNoNode, true};
 
-  const Lsn quorum_lsn = membership_.find_quorum_value(get_commit_quorum, [&](NodeId id) {
+  const Lsn quorum_lsn = find_quorum_value(membership_, Quorum::kCommit, [&](NodeId id) {
     const Acknowledgment& report = get_member(id).progress.acknowledgment;
     return report.is_voter ? report.flush_position.lsn : kInvalidLsn;
   });
@@ -145,7 +145,7 @@ void Consensus::evaluate_quorum(TimePoint now) {
   }
 
   // The lease ends a tenth earlier here than on the standbys, to allow for clock drift.
-  const TimePoint lease_expiry = membership_.find_quorum_value(get_commit_quorum, [&](NodeId id) {
+  const TimePoint lease_expiry = find_quorum_value(membership_, Quorum::kCommit, [&](NodeId id) {
     const Acknowledgment& report = get_member(id).progress.acknowledgment;
     const TimePoint confirmed_at = report.is_voter ? report.heartbeat_sent_at : kNever;
     return id == configuration_.node_id ? kNoDeadline
@@ -183,7 +183,7 @@ void Consensus::process_message(MemberState& sender, const TransferRequest& requ
 void Consensus::begin_transfer(NodeId successor_id, TimePoint now, bool is_requested) {
   // A commit quorum can be too small to elect the successor. Resigning would then stop all writes.
   if (!transfer_ && membership_.has_voter(successor_id) &&
-      has_responsive_quorum(membership_, get_election_quorum, now)) {
+      has_responsive_quorum(membership_, Quorum::kElection, now)) {
     transfer_ = {successor_id, environment_.get_insert_position().lsn, now + get_lease_duration(),
                  false, is_requested};
   }

@@ -21,7 +21,7 @@ void Consensus::load_membership() {
 }
 
 bool Consensus::is_only_voter() const {
-  return has_quorum(membership_, get_unanimous_quorum, [](const MemberState&) { return false; });
+  return has_quorum(membership_, Quorum::kUnanimous, [](const MemberState&) { return false; });
 }
 
 void Consensus::set_announced_membership(const Membership& membership) {
@@ -79,6 +79,7 @@ bool Consensus::can_change_membership(TimePoint now) const {
 
 void Consensus::add_member(const Member& member, TimePoint now) {
   const Membership next = membership_.add_learner(member);
+  check_cluster_version(next);
   get_member(member.id).progress = {.acknowledged_at = now, .sampled_at = now};
   append_membership(next, now);
 }
@@ -90,59 +91,48 @@ void Consensus::remove_member(NodeId id, TimePoint now) {
         .with_hint("Switch over to another node first.");
   }
   const Membership next = membership_.begin_removal(id);
-  if (!is_available(next, now)) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "cannot remove member \"{}\": the remaining responsive voters are not a majority, "
-                "or lag or have full disks",
-                name)
-        .with_hint("Start or repair the other members, or remove them first.");
-  }
+  get_membership_policy(now).check_change(next, fmt::format("remove member \"{}\"", name));
   append_membership(next, now);
 }
 
-// Returns whether the responsive voters can commit `membership` and elect a primary after it.
-bool Consensus::is_available(const Membership& membership, TimePoint now) const {
-  const auto is_current = [&](const MemberState& peer) {
-    // is_lagging outlasts the lag itself.
-    const MemberState::Progress& progress = peer.progress;
-    return peer.is_responsive_voter(now - get_lease_duration()) &&
-           (!progress.is_lagging ||
-            progress.acknowledgment.flush_position.lsn >= progress.sampled_lsn ||
-            now - progress.sampled_at <= 2 * configuration_.heartbeat_interval);
-  };
-  // A voter with a full disk has reserved space for the change itself, such as its own removal.
-  const auto can_stay_current = [&](const MemberState& peer) {
-    return is_current(peer) && !peer.progress.acknowledgment.has_full_disk;
-  };
-  // Replicas fill together, and the change is then not what stops the writes.
-  const bool is_cluster_full =
-      environment_.is_disk_full() && !has_quorum(membership_, get_commit_quorum, can_stay_current);
-  const Membership result = membership.finish_change();
-  return has_quorum(membership, get_commit_quorum, is_current) &&
-         (is_cluster_full || has_quorum(result, get_commit_quorum, can_stay_current)) &&
-         has_responsive_quorum(result, get_election_quorum, now);
+void Consensus::change_zone(NodeId id, const std::string& zone, TimePoint now) {
+  const Member& member = *membership_.find_member(id);
+  if (member.zone != zone) {
+    const Membership next = membership_.begin_zone_change(id, zone);
+    check_cluster_version(next);
+    get_membership_policy(now).check_change(
+        next, fmt::format(R"(move member "{}" to zone "{}")", member.name, zone));
+    append_membership(next, now);
+  }
+}
+
+void Consensus::check_cluster_version(const Membership& next) const {
+  if (cluster_version_ < next.get_required_version()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "zones need cluster version {}, but the cluster has version {}",
+                next.get_required_version(), cluster_version_)
+        .with_hint("Upgrade and start every member, or remove those that are lost.");
+  }
+}
+
+MembershipPolicy Consensus::get_membership_policy(TimePoint now) const {
+  return {.membership = membership_,
+          .states = members_,
+          .primary_id = configuration_.node_id,
+          .is_primary_disk_full = environment_.is_disk_full(),
+          .heartbeat_interval = configuration_.heartbeat_interval,
+          .responsive_since = now - get_lease_duration(),
+          .now = now};
 }
 
 void Consensus::continue_membership_change(TimePoint now) {
   if (!can_append_membership(now)) {
     return;
   }
-  if (membership_.is_joint()) {
-    append_membership(membership_.finish_change(), now);
-    return;
-  }
-  for (const Member& member : membership_.members) {
-    const MemberState& learner = get_member(member.id);
-    const MemberState::Progress& progress = learner.progress;
-    if (member.state == VotingState::kLearner &&
-        learner.is_responsive_voter(now - get_lease_duration()) &&
-        progress.acknowledgment.flush_position.lsn >= progress.sampled_lsn &&
-        now - progress.sampled_at <= 2 * configuration_.heartbeat_interval) {
-      if (const Membership next = membership_.begin_promotion(member.id); is_available(next, now)) {
-        append_membership(next, now);
-      }
-      return;
-    }
+  if (const std::optional<Membership> next =
+          membership_.is_joint() ? membership_.finish_change()
+                                 : get_membership_policy(now).find_automatic_change()) {
+    append_membership(*next, now);
   }
 }
 
@@ -154,9 +144,11 @@ void Consensus::raise_cluster_version() {
     if (peer.is_connected) {
       version = std::min(version, peer.version);
     } else if (id != configuration_.node_id && membership_.find_member(id) != nullptr) {
-      return;
+      version = kFormatVersion1;
     }
   }
+  // The first record cannot wait for an absent member. No older binary reads a file with zones.
+  version = std::max(version, membership_.get_required_version());
   if (version > cluster_version_ && !transfer_) {
     environment_.append_cluster_version(state_.term, version);
     cluster_version_ = version;

@@ -117,8 +117,9 @@ void Consensus::set_recovery_target(Lsn primary_end_lsn) {
   if (witness_.is_complete || recovery_target_lsn_) {
     return;
   }
-  const bool intersects_every_election = announced_membership_.find_quorum_value(
-      get_recovery_quorum, [&](NodeId id) { return get_member(id).has_confirmed_term; });
+  const bool intersects_every_election =
+      is_quorum(announced_membership_, Quorum::kRecovery,
+                [&](NodeId id) { return get_member(id).has_confirmed_term; });
   // A provisional voter has learned the term of every node that it can have voted for.
   if (intersects_every_election || is_provisional_voter_ || forced_term_ == state_.term) {
     recovery_target_lsn_ = primary_end_lsn;
@@ -128,11 +129,11 @@ void Consensus::set_recovery_target(Lsn primary_end_lsn) {
 bool Consensus::is_disk_verified() const {
   if (witness_.is_complete) {
     return forced_term_ == state_.term ||
-           has_quorum(announced_membership_, get_election_quorum, &MemberState::has_replied);
+           has_quorum(announced_membership_, Quorum::kElection, &MemberState::has_replied);
   }
   if (state_.term == 0) {
     // In a new cluster there is nothing to forget. Only all members together can prove that.
-    return has_quorum(announced_membership_, get_unanimous_quorum,
+    return has_quorum(announced_membership_, Quorum::kUnanimous,
                       &MemberState::has_reported_term_zero);
   }
   return recovery_target_lsn_ && environment_.get_flush_position().lsn >= *recovery_target_lsn_;
@@ -157,7 +158,7 @@ void Consensus::try_become_voter(TimePoint now) {
     become_voter();
   } else if (!is_provisional_voter_ && !state_.is_recovering &&
              list_unconfirmed_members().empty() &&
-             has_quorum(announced_membership_, get_unanimous_quorum, &MemberState::has_replied)) {
+             has_quorum(announced_membership_, Quorum::kUnanimous, &MemberState::has_replied)) {
     is_provisional_voter_ = true;
   } else {
     return;
@@ -192,7 +193,7 @@ void Consensus::become_voter() {
 bool Consensus::can_vote_for(wal::LogPosition log_end) const {
   return is_voter_ ||
          (is_provisional_voter_ &&
-          has_quorum(announced_membership_, get_unanimous_quorum, [&](const MemberState& peer) {
+          has_quorum(announced_membership_, Quorum::kUnanimous, [&](const MemberState& peer) {
             return peer.reported_log_end && *peer.reported_log_end <= log_end;
           }));
 }
@@ -200,12 +201,12 @@ bool Consensus::can_vote_for(wal::LogPosition log_end) const {
 std::optional<DiskWait> Consensus::find_disk_wait() const {
   if (witness_.is_complete || recovery_target_lsn_ || conflict_ || is_removed_ ||
       environment_.get_insert_position().term == 0 ||
-      !has_quorum(announced_membership_, get_election_quorum, &MemberState::is_connected)) {
+      !has_quorum(announced_membership_, Quorum::kElection, &MemberState::is_connected)) {
     return std::nullopt;
   }
   DiskWait wait;
   for (const Member& member : announced_membership_.members) {
-    if (member.id != configuration_.node_id && member.state != VotingState::kLearner &&
+    if (member.id != configuration_.node_id && member.has_vote() &&
         !members_.at(member.id).is_connected) {
       wait.absent_names.push_back(member.name);
     }
@@ -216,9 +217,9 @@ std::optional<DiskWait> Consensus::find_disk_wait() const {
   if (!state_.is_recovering) {
     return wait.absent_names.empty() ? std::nullopt : std::optional(wait);
   }
-  const bool can_peers_elect = announced_membership_.find_quorum_value(
-      get_election_quorum,
-      [&](NodeId id) { return members_.at(id).is_connected && !members_.at(id).is_recovering; });
+  const bool can_peers_elect = is_quorum(announced_membership_, Quorum::kElection, [&](NodeId id) {
+    return members_.at(id).is_connected && !members_.at(id).is_recovering;
+  });
   wait.recovery_cause = recovery_cause_;
   return can_peers_elect ? std::nullopt : std::optional(wait);
 }

@@ -1,4 +1,4 @@
-// A standby's duties: following the primary, truncation and the choice of upstream.
+// A standby's duties: following the primary, and truncation.
 
 #include "consensus/consensus.h"
 
@@ -125,13 +125,8 @@ NodeId Consensus::get_upstream_id() const {
   if (primary_id_ == kNoNode || is_primary()) {
     return kNoNode;
   }
-  const Member* member = announced_membership_.find_member(configuration_.node_id);
-  const NodeId configured_id = member == nullptr ? kNoNode : member->upstream;
-  const bool can_cascade =
-      announced_membership_.find_member(configured_id) != nullptr && !is_upstream_lagging_ &&
-      members_.at(configured_id).is_connected &&
-      (member->state == VotingState::kLearner || can_commit_without(configured_id));
-  return can_cascade ? configured_id : primary_id_;
+  const NodeId source_id = is_upstream_lagging_ ? kNoNode : get_topology().find_cascade_source();
+  return source_id == kNoNode ? primary_id_ : source_id;
 }
 
 NodeId Consensus::get_source_id() const {
@@ -140,51 +135,14 @@ NodeId Consensus::get_source_id() const {
                                                                   : fallback_source_id_;
 }
 
-// Returns whether the connected voters that get no WAL through `upstream_id` are a commit quorum.
-// Otherwise a pause of that node would stop commits until it counts as lagging.
-bool Consensus::can_commit_without(NodeId upstream_id) const {
-  return announced_membership_.find_quorum_value(get_commit_quorum, [&](NodeId id) {
-    const Member* member = announced_membership_.find_member(id);
-    for (size_t depth = 0;
-         depth < kMaxMemberCount && member != nullptr && member->id != primary_id_;
-         ++depth, member = announced_membership_.find_member(member->upstream)) {
-      if (member->id == upstream_id) {
-        return false;
-      }
-    }
-    return id == primary_id_ || members_.at(id).is_connected;
-  });
-}
-
 bool Consensus::can_peers_commit() const {
-  return !are_commits_stalled_ &&
-         announced_membership_.find_quorum_value(
-             get_commit_quorum, [&](NodeId id) { return members_.at(id).is_connected; });
+  return !are_commits_stalled_ && is_quorum(announced_membership_, Quorum::kCommit, [&](NodeId id) {
+    return members_.at(id).is_connected;
+  });
 }
 
 bool Consensus::has_backlog() const {
   return !is_primary() && !conflict_ && heartbeat_commit_lsn_ >= commit_lsn_ + kMinBacklogSize;
-}
-
-size_t Consensus::count_required_receivers() const {
-  const Membership& membership = announced_membership_;
-  if (transfer_ || membership.is_joint() || !membership.has_voter(primary_id_)) {
-    return SIZE_MAX;
-  }
-  size_t voter_count = 0;
-  size_t direct_count = 0;  // The primary and the standbys that stream from it.
-  for (const Member& member : membership.members) {
-    if (member.state == VotingState::kVoter) {
-      const bool is_direct =
-          member.id == primary_id_ || member.upstream == kNoNode || member.upstream == primary_id_;
-      const bool is_connected =
-          member.id == configuration_.node_id || members_.at(member.id).is_connected;
-      ++voter_count;
-      direct_count += is_direct && is_connected ? 1 : 0;
-    }
-  }
-  const size_t quorum = get_commit_quorum(voter_count);
-  return direct_count < quorum ? SIZE_MAX : is_primary() ? quorum - 1 : 0;
 }
 
 bool Consensus::can_replicate(wal::LogPosition end) const {

@@ -361,7 +361,7 @@ class Replicator::Implementation final : private consensus::Environment {
       const auto& report = consensus_.get_member_state(peer_id).progress.acknowledgment;
       stream_pacer_.record_acknowledgment(
           peer_id, report.flush_position.lsn,
-          report.is_voter && consensus_.get_membership().has_voter(peer_id), now);
+          report.is_voter && consensus_.get_topology().is_counted_receiver(peer_id), now);
     }
     publish_changes();
   }
@@ -832,6 +832,14 @@ void Replicator::remove_member(std::string name) {
     consensus::Consensus& consensus = implementation_->consensus_;
     consensus.remove_member(consensus.get_membership().get_member(name).id, now);
   });
+}
+
+void Replicator::change_zone(std::string name, std::string zone) {
+  implementation_->change_membership(
+      [this, name = std::move(name), zone = std::move(zone)](TimePoint now) {
+        consensus::Consensus& consensus = implementation_->consensus_;
+        consensus.change_zone(consensus.get_membership().get_member(name).id, zone, now);
+      });
 }
 
 void Replicator::send_hot_set_message(NodeId peer_id, const std::string& payload) {

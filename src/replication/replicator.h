@@ -79,10 +79,11 @@ class Replicator {
   void send_backup(std::function<void(std::string_view frame)> write_frame,
                    std::function<void(const Path& export_directory)> edit_export);
 
-  // Both block the calling task until the change has committed. They throw 25006 on a standby, and
+  // These block the calling task until the change has committed. They throw 25006 on a standby, and
   // 08007 if the outcome is unknown. The primary gives a new member its vote when it has caught up.
   void add_member(Member member);
   void remove_member(std::string name);
+  void change_zone(std::string name, std::string zone);
 
   // Sends without blocking. Messages to one primary, which may be this node, can be lost but are
   // neither reordered nor duplicated.

@@ -53,7 +53,8 @@ TimePoint StreamPacer::Stream::get_record_time(TimePoint now) const {
   }
   TimePoint time = get_update_time(now);
   for (const Stream* member : pacer_.streams_) {
-    if (member->is_in_quorum_) {
+    // Where a commit needs one receiver, only one that counts can stand in for it.
+    if (member->is_in_quorum_ && (is_voter_ || pacer_.required_count_ > 1)) {
       time = std::min(time, member->get_wait_start(now) + 2 * latency_ + kMinHedgeDelay);
     }
   }

@@ -67,6 +67,7 @@ class StreamPacer {
   // Sets the number of receivers whose acknowledgments a commit needs. SIZE_MAX selects all.
   void set_required_count(size_t receiver_count, TimePoint now);
 
+  // `is_voter` is false for a receiver that completes no quorum, as in the primary's own zone.
   void record_acknowledgment(NodeId receiver_id, Lsn flush_lsn, bool is_voter, TimePoint now);
 
   // The receiver has consumers, and gets updates at kLowLagUpdateInterval for kLowLagDuration.

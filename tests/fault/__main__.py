@@ -8,8 +8,8 @@ from pathlib import Path
 from harness.cluster import RELEASE_BINARY
 from harness.postgres import DEBIAN_BINARY_DIRECTORY
 from harness.program import add_count_option, add_subcommand, run_program
-from tests.fault import maintenance, scenarios, soak, upgrade
-from tests.fault.faults import EXPLICIT_FAULT_NAMES, FAULT_NAMES
+from tests.fault import maintenance, scenarios, soak, upgrade, zones
+from tests.fault.faults import EXPLICIT_FAULT_NAMES, FAULT_NAMES, ZONE_FAULT_NAMES
 from tests.fault.network import enter_private_namespaces
 
 
@@ -39,8 +39,11 @@ def parse_options():
 
     random = add_local_command("random", scenarios.run_random_faults, 1000)
     random.add_argument(
-        "--fault", action="append", default=[], choices=FAULT_NAMES + EXPLICIT_FAULT_NAMES,
+        "--fault", action="append", default=[],
+        choices=FAULT_NAMES + EXPLICIT_FAULT_NAMES + ZONE_FAULT_NAMES,
         metavar="KIND:TARGET", help="inject this fault instead of random ones (repeatable)")
+    random.add_argument("--zones", action="store_true",
+                        help="put the nodes in three zones, and add faults of a whole zone")
     soak_command = add_local_command("soak", soak.run_soak)
     soak_command.set_defaults(extended=True)
     add_count_option(soak_command, "--seconds", 7200, "the time after which no round begins", 0)
@@ -56,6 +59,9 @@ def parse_options():
         add_local_command("maintenance", maintenance.run_maintenance, 3, session_count=256,
                           rate=10000),
         "--max-write-gap", 200, "the limit in milliseconds, or 0 for none", 0)
+    add_count_option(
+        add_local_command("zone-loss", zones.run_zone_losses, 3, session_count=256, rate=10000),
+        "--max-write-gap", 2000, "the limit in milliseconds, or 0 for none", 0)
     upgrade_command = add_local_command("upgrade", upgrade.run_upgrade, session_count=16)
     upgrade_command.set_defaults(extended=True)
     upgrade_command.add_argument("--old-binary", type=Path, required=True,

@@ -20,7 +20,7 @@ from harness.program import print_progress
 from harness.system import pause_process, wait_until
 from tests.fault import membership, network
 from tests.fault.table_clients import compute_digests, format_padding_update
-from tests.fault.testbed import MIB, kill_nodes, wait_for_roles
+from tests.fault.testbed import MIB, ZONES, kill_nodes, wait_for_roles
 
 # In the order of wait_for_roles.
 ROLES = ["primary", "standby", "upstream", "cascading"]
@@ -176,6 +176,28 @@ def abandon_slot(trial, targets):
 def wipe_directory(trial, targets):
     with kill_processes(trial, targets):
         shutil.rmtree(targets[0].directory)
+        yield
+
+
+@contextlib.contextmanager
+def destroy_zone(trial, targets):
+    """Isolates the targets, which clients still reach, and then loses their machines and disks.
+
+    The other nodes must commit both before and after that.
+    """
+    def wait_for_commit():
+        start_time = time.monotonic()
+        trial.wait_until(lambda: trial.workload.has_progressed("commit", start_time),
+                         f"a commit without {targets}", trial.recovery_timeout)
+
+    with partition_nodes(trial, targets):
+        wait_for_commit()
+        kill_nodes(targets)
+    with kill_processes(trial, targets):
+        for node in targets:
+            node.remove_witness()
+            shutil.rmtree(node.directory)
+        wait_for_commit()
         yield
 
 
@@ -422,6 +444,7 @@ FAULTS = {
     "full_disk": (fill_disks, ALL_TARGETS),
     "abandoned_slot": (abandon_slot, ["primary", "cascading"]),
     "wipe": (wipe_directory, ROLES),
+    "zone_loss": (destroy_zone, []),
     "rollback": (roll_back_directory, ROLES),
     "flip_wal": (bind(flip_bits, patterns=["wal/*.wal"]), ROLES),
     "flip_store": (bind(flip_bits, patterns=["store/*.sst", "store/MANIFEST-*"]), ROLES),
@@ -444,8 +467,11 @@ FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for t
 # Not drawn at random, so that each seed keeps its sequence of faults.
 EXPLICIT_FAULT_NAMES = [f"{kind}:{role}" for kind in ("hung_disk", "flip_store_and_outage")
                         for role in ROLES]
+ZONE_FAULT_NAMES = [f"{kind}:zone_{zone}" for zone in sorted(set(ZONES))
+                    for kind in ("kill", "pause", "partition", "outgoing_partition",
+                                 "incoming_partition", "loss", "delay", "zone_loss")]
 DISK_REPLACING_KINDS = {"interrupted_reseed", "wipe", "rollback", "flip_wal", "flip_store",
-                        "flip_metadata", "rejoin", "rollback_quorum", "missing_file",
+                        "flip_metadata", "rejoin", "rollback_quorum", "missing_file", "zone_loss",
                         "flip_wal_and_outage", "flip_store_and_outage", "missing_file_and_outage"}
 RESTARTING_KINDS = {"kill", "stop", "interrupted_election", "failed_sync", *DISK_REPLACING_KINDS,
                     *(kind for kind in FAULTS if kind.startswith("full_disk_"))}

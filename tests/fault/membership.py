@@ -37,8 +37,8 @@ def add_member(trial, node, inject_fault):
             # One standby always cascades.
             primary.execute(
                 f"SELECT walshift_add_node(walshift_next_node_id(), '{node.name}', "
-                f"'{node.peer_address}', CASE count(upstream) WHEN 0 THEN max(name) ELSE '' END) "
-                "FROM walshift_members")
+                f"'{node.peer_address}', CASE count(upstream) WHEN 0 THEN max(name) ELSE '' END"
+                + (f", '{node.zone}'" if node.zone else "") + ") FROM walshift_members")
         with primary.connect() as connection:
             return connection.execute("SELECT id, name, peer_address FROM walshift_members"
                                       ).fetchall()

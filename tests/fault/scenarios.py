@@ -13,7 +13,7 @@ from harness.server import Server
 from harness.workload import load_schema
 from tests.fault.availability import (CASCADING_NODE, MAX_WRITE_GAPS, check_standby_delays,
                                       check_surviving_streams, check_write_gaps)
-from tests.fault.faults import FAULT_NAMES, ROLES
+from tests.fault.faults import FAULT_NAMES, ROLES, ZONE_FAULT_NAMES
 from tests.fault.history import Fault, load_history
 from tests.fault.order_load import PARCEL_COUNT, OrderLoad, format_multi_host_dsn
 from tests.fault.testbed import MIB
@@ -30,9 +30,10 @@ def run_random_faults(options):
         print_progress(f"Seed {seed}")
         generator = random.Random(seed)
         names = (options.fault[offset:offset + FAULTS_PER_TRIAL]
-                 or generator.sample(FAULT_NAMES, FAULTS_PER_TRIAL)[:count - offset])
+                 or generator.sample(FAULT_NAMES + ZONE_FAULT_NAMES * options.zones,
+                                     FAULTS_PER_TRIAL)[:count - offset])
         with run_trial(options, seed, settings={"max_wal_size": "32MB"},
-                       disk_size=1024 * MIB) as trial:
+                       disk_size=1024 * MIB, has_zones=options.zones) as trial:
             for name in names:
                 # Without it, each fault would begin in the same phase of the mode cycle.
                 time.sleep(generator.uniform(0, 1.2))

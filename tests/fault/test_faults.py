@@ -56,6 +56,10 @@ def test_drills_keep_slots_and_connections(walshift_binary):
     run_scenario(walshift_binary, "drills", "--count=4")
 
 
+def test_each_zone_can_be_isolated_and_destroyed(walshift_binary):
+    run_scenario(walshift_binary, "zone-loss", "--count=1", "--warmup=1", "--max-write-gap=0")
+
+
 def test_stuck_consumers_block_nothing(walshift_binary):
     run_scenario(walshift_binary, "stuck-consumers")
 

@@ -14,6 +14,7 @@ from tests.fault.network import create_namespace
 from tests.http_client import HttpClient
 
 ADDRESSES = [f"192.0.2.{number}" for number in range(1, 6)]  # The last one is a spare.
+ZONES = ["a", "a", "b", "c", "b"]  # Of each address, in a cluster that has zones.
 MIB = 1 << 20
 # The open segment, and the one before it in which the redo LSN may lie.
 MAX_IDLE_WAL_SIZE = 34 * MIB
@@ -51,8 +52,9 @@ class ProcessFaults(ctypes.Structure):
 class Node(Server):
     """Runs the `local_node` of a Cluster in its own namespace and on its own disk."""
 
-    def __init__(self, index, local_node):
+    def __init__(self, index, local_node, zone):
         self.index = index
+        self.zone = zone
         self.address = ADDRESSES[index]
         super().__init__(local_node.name, local_node.dsn)
         self.disk = local_node.directory.with_suffix(".disk")
@@ -89,7 +91,8 @@ class Node(Server):
             "name": directory.name, "directory": directory, "pid": None,
             "dsn": self.dsn.replace(self.address, address),
             "listen_address": f"{address}:{local_node.port}",
-            "http_address": local_node.http_address.replace(self.address, address)}))
+            "http_address": local_node.http_address.replace(self.address, address)}),
+            self.zone and ZONES[-1])
         with create_namespace(node.name, address):
             try:
                 yield node
@@ -196,16 +199,17 @@ def mount_file_system(directory, size):
 
 
 @contextlib.contextmanager
-def start_nodes(binary, directory, settings=None, disk_size=None):
+def start_nodes(binary, directory, settings=None, disk_size=None, has_zones=False):
     """Yields four running nodes. Without `disk_size`, they share the file system of `directory`."""
     binary.with_name("libfault_preload.so").stat()  # The loader would only warn of its absence.
     cluster = Cluster(binary, directory, base_port=5440)
-    (directory / "hosts").write_text("\n".join(ADDRESSES[:-1]))
+    (directory / "hosts").write_text("\n".join(
+        address + f" zone={zone}" * has_zones for address, zone in zip(ADDRESSES[:-1], ZONES)))
     # Clients use no TLS, because their handshakes would take processor time from the nodes.
     settings = {"ssl_cert_file": "", "ssl_key_file": "", "require_ssl": "off", **(settings or {})}
     cluster.run_command("init", "--hosts", directory / "hosts",
                         *(f"--set={name}={value}" for name, value in settings.items()))
-    nodes = [Node(index, LocalNode(cluster, status))
+    nodes = [Node(index, LocalNode(cluster, status), status.get("zone") or "")
              for index, status in enumerate(cluster.get_status().values())]
     with contextlib.ExitStack() as stack:
         for node in nodes:

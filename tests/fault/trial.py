@@ -57,7 +57,8 @@ class Trial:
         kind, target = name.split(":")
         roles = dict(zip(ROLES, wait_for_roles(self.nodes)))
         targets = ([roles[target]] if target in roles
-                   else self.random.sample(self.nodes, 2) if target == "two" else self.nodes)
+                   else self.random.sample(self.nodes, 2) if target == "two"
+                   else [node for node in self.nodes if target in ("all", f"zone_{node.zone}")])
         if kind in RESTARTING_KINDS and set(targets) & set(self.long_lived_nodes):
             return None
         for node in self.nodes:

@@ -14,6 +14,10 @@ tests:
       - {series: 'walshift_elections_won_total{cluster_name="failing"}', values: 0+1x20}
       - {series: 'walshift_standby_reachable{cluster_name="healthy", standby="b"}', values: 1x19 0}
       - {series: 'walshift_standby_reachable{cluster_name="failing", standby="b"}', values: 0x20}
+      - {series: 'walshift_survives_zone_loss{cluster_name="healthy"}', values: 0x20}
+      - {series: 'walshift_zones{cluster_name="healthy"}', values: 0x20}
+      - {series: 'walshift_survives_zone_loss{cluster_name="failing"}', values: 0x20}
+      - {series: 'walshift_zones{cluster_name="failing"}', values: 3x20}
       - {series: 'walshift_replication_lag_bytes{cluster_name="healthy", standby="b"}', values: 1e6x20}
       - {series: 'walshift_replication_lag_bytes{cluster_name="failing", standby="b"}', values: 1e9x20}
       - {series: 'walshift_replay_lag_bytes{cluster_name="failing", node_name="c"}', values: 1e9x20}
@@ -39,6 +43,7 @@ tests:
           - {labels: '{alertname="WalshiftNoPrimary", cluster_name="failing"}', value: 1}
           - {labels: '{alertname="WalshiftFrequentElections", cluster_name="failing"}', value: 1}
           - {labels: '{alertname="WalshiftStandbyUnreachable", cluster_name="failing"}', value: 1}
+          - {labels: '{alertname="WalshiftZoneLossNotSurvivable", cluster_name="failing"}', value: 1}
           - {labels: '{alertname="WalshiftReplicationLagging", cluster_name="failing"}', value: 2}
           - {labels: '{alertname="WalshiftSlowCommits", cluster_name="failing"}', value: 1}
           - {labels: '{alertname="WalshiftDiskFilling", cluster_name="failing"}', value: 1}

@@ -43,9 +43,11 @@ nlohmann::json describe_members(const replication::Status& status) {
   auto entries = nlohmann::json::array();
   for (const replication::Member& member : status.membership.members) {
     const auto peer = std::ranges::find(status.peers, member.id, &replication::PeerStatus::id);
-    entries.push_back({{"name", member.name},
-                       {"state", get_voting_state_name(member.state)},
-                       {"is_reachable", peer == status.peers.end() || peer->is_reachable}});
+    entries.push_back(
+        {{"name", member.name},
+         {"state", get_voting_state_name(member.state)},
+         {"zone", member.zone.empty() ? nlohmann::json() : nlohmann::json(member.zone)},
+         {"is_reachable", peer == status.peers.end() || peer->is_reachable}});
   }
   return entries;
 }

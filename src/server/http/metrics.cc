@@ -8,6 +8,7 @@
 #include <set>
 
 #include "common/memory_budget.h"
+#include "consensus/fault_tolerance.h"
 #include "node/archiver.h"
 #include "node/cache_warmer.h"
 #include "node/disk_space.h"
@@ -130,6 +131,24 @@ void collect_durability_metrics(node::Node& node, const SampleWriter& writer) {
                      "Corrupt files that the background scan has found.");
 }
 
+void collect_zone_metrics(const replication::Status& status, const SampleWriter& writer) {
+  std::set<std::string_view> zones;
+  for (const replication::Member& member : status.membership.members) {
+    zones.insert(member.zone);
+  }
+  zones.erase("");
+  const auto is_reachable = [&](NodeId id) {
+    const auto peer = std::ranges::find(status.peers, id, &replication::PeerStatus::id);
+    return peer == status.peers.end() || peer->is_reachable;
+  };
+  writer.add_gauge("walshift_zones", zones.size(), "Zones that have a member.");
+  writer.add_gauge(
+      "walshift_survives_zone_loss",
+      assess_fault_tolerance(status.membership, status.leadership.primary_id, is_reachable)
+          .survives_zone_loss,
+      "1 if writes would continue after the loss of any zone.");
+}
+
 void collect_replication_metrics(const ServerContext& server, const SampleWriter& writer) {
   using enum node::Role;
   node::Node& node = server.node;
@@ -149,6 +168,7 @@ void collect_replication_metrics(const ServerContext& server, const SampleWriter
   if (!status.leadership.is_primary) {
     return;
   }
+  collect_zone_metrics(status, writer);
   const Lsn flush_lsn = node.get_wal().get_flush_watermark().get_lsn();
   for (const replication::PeerStatus& peer : status.peers) {
     const SampleWriter standby =

@@ -85,12 +85,18 @@ const toml::table& get_table(std::string_view key, const toml::node& value) {
 }
 
 MemberConfiguration parse_member(const toml::table& table) {
-  check_known_keys(table, {"id", "name", "peer_address", "upstream"});
+  check_known_keys(table, {"id", "name", "peer_address", "upstream", "zone"});
   const toml::node* upstream = table.get("upstream");
+  std::string zone;
+  if (const toml::node* value = table.get("zone")) {
+    zone = format_scalar("zone", *value);
+    validate_at_line(*value, [&] { zone = consensus::parse_zone(zone); });
+  }
   return {.id = get_positive_integer<NodeId>(table, "id"),
           .name = get_text(table, "name"),
           .peer_address = get_address(table, "peer_address"),
-          .upstream = upstream != nullptr ? format_scalar("upstream", *upstream) : ""};
+          .upstream = upstream != nullptr ? format_scalar("upstream", *upstream) : "",
+          .zone = zone};
 }
 
 void validate_members(const Configuration& configuration) {
@@ -237,6 +243,9 @@ std::string format_configuration(const Configuration& configuration) {
     if (!member.upstream.empty()) {
       entry.insert("upstream", member.upstream);
     }
+    if (!member.zone.empty()) {
+      entry.insert("zone", member.zone);
+    }
     members.push_back(std::move(entry));
   }
   toml::table table{{"cluster_name", configuration.cluster_name},
@@ -279,7 +288,8 @@ std::vector<consensus::Member> list_members(const Configuration& configuration) 
   for (const MemberConfiguration& member : configuration.members) {
     const NodeId upstream =
         member.upstream.empty() ? kNoNode : get_member(configuration, member.upstream).id;
-    members.push_back({member.id, member.name, member.peer_address, upstream});
+    members.push_back({member.id, member.name, member.peer_address, upstream,
+                       consensus::VotingState::kVoter, member.zone});
   }
   return members;
 }

@@ -18,6 +18,7 @@ struct MemberConfiguration {
   std::string name;
   std::string peer_address;  // host:port
   std::string upstream;      // The preferred upstream's name; empty for the primary.
+  std::string zone;          // Empty if it has none.
 
   bool operator==(const MemberConfiguration&) const = default;
 };

@@ -18,6 +18,7 @@ constexpr std::string_view kSuperuserFunctions[] = {"injection_points_attach",
                                                     "pg_promote",
                                                     "pg_reload_conf",
                                                     "walshift_add_node",
+                                                    "walshift_alter_node",
                                                     "walshift_remove_node",
                                                     "walshift_reset_cluster_setting",
                                                     "walshift_set_cluster_setting"};

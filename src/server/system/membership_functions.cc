@@ -24,12 +24,21 @@ Value add_node(const sql::FunctionCall& call) {
   if (const std::string_view upstream = call[3].get_text(); !upstream.empty()) {
     member.upstream = replicator.get_status().membership.get_member(upstream).id;
   }
+  if (const std::string_view zone = call[4].get_text(); !zone.empty()) {
+    member.zone = consensus::parse_zone(zone);
+  }
   replicator.add_member(std::move(member));
   return Value::from_text("");
 }
 
 Value remove_node(const sql::FunctionCall& call) {
   get_replicator(call.session).remove_member(std::string(call[0].get_text()));
+  return Value::from_text("");
+}
+
+Value alter_node(const sql::FunctionCall& call) {
+  get_replicator(call.session)
+      .change_zone(std::string(call[0].get_text()), consensus::parse_zone(call[1].get_text()));
   return Value::from_text("");
 }
 
@@ -42,7 +51,8 @@ sql::VirtualRows read_members(sql::SessionContext& context) {
     rows.push_back({Value::from_integer(member.id), Value::from_text(member.name),
                     is_superuser ? Value::from_text(member.peer_address) : Value(),
                     upstream == nullptr ? Value() : Value::from_text(upstream->name),
-                    Value::from_text(consensus::get_voting_state_name(member.state))});
+                    Value::from_text(consensus::get_voting_state_name(member.state)),
+                    member.zone.empty() ? Value() : Value::from_text(member.zone)});
   }
   return rows;
 }
@@ -57,8 +67,11 @@ void register_membership_functions(sql::Engine& engine) {
                        {{kInt4, "id"},
                         {kText, "name"},
                         {kText, "peer_address"},
-                        {kText, "upstream", Value::from_text("")}},
+                        {kText, "upstream", Value::from_text("")},
+                        {kText, "zone", Value::from_text("")}},
                        kVoid, add_node, kVolatile);
+  functions.add_scalar("walshift_alter_node", {{kText, "name"}, {kText, "zone"}}, kVoid, alter_node,
+                       kVolatile);
   functions.add_scalar("walshift_remove_node", {{kText, "name"}}, kVoid, remove_node, kVolatile);
   functions.add_scalar(
       "walshift_next_node_id", {}, kInt4,
@@ -78,7 +91,8 @@ void register_membership_functions(sql::Engine& engine) {
                                                      {"name", kText},
                                                      {"peer_address", kText},
                                                      {"upstream", kText},
-                                                     {"state", kText}},
+                                                     {"state", kText},
+                                                     {"zone", kText}},
                                          .read_rows = read_members});
 }
 

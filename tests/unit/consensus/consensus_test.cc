@@ -6,14 +6,6 @@
 namespace walshift::consensus {
 namespace {
 
-TEST(QuorumTest, CommitQuorumIntersectsElectionQuorum) {
-  for (size_t member_count = 1; member_count <= 9; ++member_count) {
-    EXPECT_GT(get_commit_quorum(member_count) + get_election_quorum(member_count), member_count);
-    EXPECT_GE(get_commit_quorum(member_count), std::min<size_t>(member_count, 2));
-  }
-  EXPECT_EQ(get_commit_quorum(4), 2);
-}
-
 TEST(MessageTest, ColdCachesAreReportedFromVersion4) {
   for (const FormatVersion version : {kFormatVersion3, kFormatVersion4}) {
     std::string bytes;

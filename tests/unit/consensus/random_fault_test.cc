@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "tests/unit/consensus/quorum_model.h"
 #include "tests/unit/consensus/simulated_cluster.h"
 
 namespace walshift::consensus {
@@ -12,20 +13,43 @@ struct FaultMix {
   bool has_disk_faults = false;
   bool forces_elections = false;
   bool degrades_primary = false;
+  bool has_zones = false;
 };
 
 // The parameters are the initial number of members and the seed.
 class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
  protected:
+  static bool has_lost_disk(SimulatedCluster& cluster, NodeId id) {
+    return cluster.get_node(id).disk.state.is_recovering || cluster.get_node(id).has_replaced_disk;
+  }
+
   static bool are_all_disks_current(SimulatedCluster& cluster) {
+    return std::ranges::none_of(
+        cluster.get_committed_membership().members,
+        [&](const Member& member) { return has_lost_disk(cluster, member.id); });
+  }
+
+  // With zones, the voters that keep their disks can be many and still no election quorum.
+  static bool can_recover(SimulatedCluster& cluster, const Membership& membership,
+                          const std::vector<NodeId>& lost_ids = {}) {
+    return membership.get_required_version() < kFormatVersion4 ||
+           model::can_elect(
+               membership,
+               [&](NodeId id) {
+                 return std::ranges::count(lost_ids, id) == 0 && !has_lost_disk(cluster, id);
+               });
+  }
+
+  static bool can_replace_disks(SimulatedCluster& cluster, const std::vector<NodeId>& ids) {
+    const Membership& committed = cluster.get_committed_membership();
     for (NodeId id = 1; id <= cluster.get_node_count(); ++id) {
-      const SimulatedCluster::Node& node = cluster.get_node(id);
-      if ((node.disk.state.is_recovering || node.has_replaced_disk) &&
-          cluster.get_committed_membership().find_member(id) != nullptr) {
+      if (const Membership membership = cluster.get_node(id).get_logged_membership();
+          membership.version > committed.version && !can_recover(cluster, membership, ids)) {
         return false;
       }
     }
-    return true;
+    return get_initial_count() > 2 && are_all_disks_current(cluster) &&
+           can_recover(cluster, committed, ids);
   }
 
   static void heal_faults(SimulatedCluster& cluster) {
@@ -47,17 +71,44 @@ class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
     return members[random() % members.size()].id;
   }
 
+  static std::string pick_zone(std::mt19937& random) { return {"abc"[random() % 3]}; }
+
+  // Half of the layouts are as even as three zones allow, and some lack one zone at first.
+  static std::string pick_layout(std::mt19937& random) {
+    std::string zones = std::string("abcabc").substr(0, get_initial_count());
+    std::ranges::shuffle(zones, random);
+    if (random() % 2 == 0) {
+      std::ranges::generate(zones, [&] { return pick_zone(random).front(); });
+    }
+    if (random() % 8 == 0) {
+      zones.back() = '-';
+    }
+    return zones;
+  }
+
   // Asks every node, because a deposed primary can believe that it still leads.
-  static void change_membership(SimulatedCluster& cluster, std::mt19937& random) {
+  static void change_membership(SimulatedCluster& cluster, std::mt19937& random, bool has_zones) {
     for (NodeId id = 1; id <= cluster.get_node_count(); ++id) {
       const Membership membership = cluster.get_node(id).get_logged_membership();
       const auto voter_count =
           std::ranges::count(membership.members, VotingState::kVoter, &Member::state);
+      if (has_zones && random() % 2 == 0) {
+        const NodeId moved_id = membership.members[random() % membership.members.size()].id;
+        if (const std::string zone = pick_zone(random);
+            can_recover(cluster, membership.begin_zone_change(moved_id, zone))) {
+          cluster.change_zone(id, moved_id, zone);
+        }
+        continue;
+      }
       // Fewer than three voters could not recover from a lost disk.
       if (random() % 2 == 0 && (get_initial_count() <= 2 || voter_count > 3)) {
-        cluster.remove_member(id, pick_member(cluster, random));
+        if (const NodeId removed_id = pick_member(cluster, random);
+            membership.find_member(removed_id) != nullptr &&
+            can_recover(cluster, membership.begin_removal(removed_id))) {
+          cluster.remove_member(id, removed_id);
+        }
       } else if (membership.members.size() < get_initial_count() + 2) {
-        cluster.add_member(id);
+        cluster.add_member(id, has_zones ? pick_zone(random) : "");
       }
     }
   }
@@ -73,7 +124,7 @@ class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
     const NodeId primary_id = random() % 2 == 0 ? cluster.find_primary() : kNoNode;
     if (primary_id != kNoNode) {
       const std::vector<Member> members = cluster.get_committed_membership().members;
-      size_t lagging_count = members.size() - get_commit_quorum(members.size());
+      size_t lagging_count = members.size() - count_commit_voters(members.size());
       for (const Member& member : members) {
         if (member.id != id && member.id != primary_id && lagging_count > 0) {
           cluster.isolate_node(member.id);
@@ -100,7 +151,7 @@ class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
         random() % 2 == 0 ? cluster.power_off_node(other_id) : cluster.crash_node(other_id);
       }
     }
-    if (kind >= 2 && get_initial_count() > 2 && are_all_disks_current(cluster)) {
+    if (kind >= 2 && can_replace_disks(cluster, {id})) {
       // Recovery cuts a corrupt WAL, and knows that it has.
       disk.truncate_records(random() % (disk.flushed_count + 1));
       disk.state.is_recovering = true;
@@ -114,6 +165,39 @@ class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
     }
     if (random() % 2 == 0) {
       cluster.blocked_links.clear();
+    }
+  }
+
+  // Half of the faults hit the primary's zone. `copies` is as for inject_disk_fault.
+  static void inject_zone_fault(SimulatedCluster& cluster, std::mt19937& random,
+                                std::map<NodeId, SimulatedDisk>& copies) {
+    const Membership membership = cluster.get_committed_membership();
+    const Member* primary = membership.find_member(cluster.find_primary());
+    const std::vector<NodeId> ids = cluster.list_zone_members(
+        primary != nullptr && random() % 2 == 0 ? primary->zone : pick_zone(random));
+    cluster.blocked_links.clear();
+    cluster.isolate_nodes(ids);
+    const unsigned kind = random() % 6;
+    if (kind <= 1) {  // Half of these lose only what the zone sends.
+      std::erase_if(cluster.blocked_links, [&](const auto& link) {
+        return kind == 1 && std::ranges::count(ids, link.first) == 0;
+      });
+      return;
+    }
+    cluster.run_for(1ms * (8 << (random() % 9)));
+    const bool replaces_disks = kind >= 4 && spans_zones(cluster.get_committed_membership()) &&
+                                can_replace_disks(cluster, ids);
+    for (const NodeId id : ids) {
+      cluster.power_off_node(id);
+      if (replaces_disks) {
+        cluster.replace_disk(id, kind == 4 ? SimulatedDisk() : copies[id]);
+      } else {
+        copies[id] = cluster.get_node(id).disk;
+      }
+    }
+    cluster.blocked_links.clear();
+    if (kind != 2) {
+      std::ranges::for_each(ids, std::bind_front(&SimulatedCluster::start_node, &cluster));
     }
   }
 
@@ -163,7 +247,7 @@ class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
         return cluster.start_node(id);
       case 2:
         // With two members, or a second lost disk, no election quorum may remain.
-        if (get_initial_count() > 2 && are_all_disks_current(cluster)) {
+        if (can_replace_disks(cluster, {id})) {
           cluster.crash_node(id);
           node.disk = {};
           cluster.start_node(id);
@@ -226,6 +310,14 @@ TEST_P(RandomFaultTest, KeepsCommitsAndRecoversWhileDegradedPrimariesResign) {
   run_faults({.changes_membership = true, .has_disk_faults = true, .degrades_primary = true});
 }
 
+TEST_P(RandomFaultTest, KeepsCommitsAndRecoversAfterZoneFaults) {
+  run_faults({.has_disk_faults = true, .has_zones = true});
+}
+
+TEST_P(RandomFaultTest, KeepsCommitsAndRecoversAfterZoneFaultsDuringMembershipChanges) {
+  run_faults({.changes_membership = true, .has_disk_faults = true, .has_zones = true});
+}
+
 TEST_P(RandomFaultTest, ForcedElectionsEraseNoKnownCommit) {
   run_faults({.has_disk_faults = true, .forces_elections = true});
 }
@@ -233,7 +325,7 @@ TEST_P(RandomFaultTest, ForcedElectionsEraseNoKnownCommit) {
 void RandomFaultTest::run_faults(FaultMix mix) {
   const int seed = std::get<1>(GetParam());
   std::mt19937 random(seed);
-  SimulatedCluster cluster(get_initial_count(), seed);
+  SimulatedCluster cluster(get_initial_count(), seed, mix.has_zones ? pick_layout(random) : "");
   cluster.allows_history_loss = mix.forces_elections;
   std::map<NodeId, SimulatedDisk> copies;
   for (int fault_index = 0; fault_index < 60; ++fault_index) {
@@ -241,7 +333,7 @@ void RandomFaultTest::run_faults(FaultMix mix) {
     const bool stops_at_change = random() % 2 == 0;
     if (mix.changes_membership && random() % 2 == 0) {
       std::ignore = cluster.run_until_commit(1s);
-      change_membership(cluster, random);
+      change_membership(cluster, random, mix.has_zones);
     }
     const auto get_state = [&] {
       return std::pair(cluster.find_primary(), cluster.get_membership_record_count());
@@ -256,7 +348,9 @@ void RandomFaultTest::run_faults(FaultMix mix) {
     if (mix.degrades_primary && random() % 8 == 0) {
       degrade_primary(cluster, random);
     }
-    if (mix.has_disk_faults && random() % 3 == 0) {
+    if (mix.has_zones && random() % 4 == 0) {
+      inject_zone_fault(cluster, random, copies);
+    } else if (mix.has_disk_faults && random() % 3 == 0) {
       inject_disk_fault(cluster, random, copies);
     } else {
       inject_fault(cluster, random);
@@ -267,8 +361,9 @@ void RandomFaultTest::run_faults(FaultMix mix) {
     cluster.run_for(3s);
     return;  // A conflict can last until an operator resolves it.
   }
-  EXPECT_TRUE(cluster.run_until([&] { return are_all_disks_current(cluster); }, 10s));
-  EXPECT_TRUE(cluster.run_until_commit(5s));
+  EXPECT_TRUE(cluster.run_until([&] { return are_all_disks_current(cluster); }, 10s))
+      << cluster.describe_nodes();
+  EXPECT_TRUE(cluster.run_until_commit(5s)) << cluster.describe_nodes();
   const auto are_all_voters = [&] {
     return std::ranges::all_of(
         cluster.get_committed_membership().members,

@@ -5,16 +5,13 @@
 #include <algorithm>
 
 #include "common/history_epoch.h"
+#include "tests/unit/consensus/quorum_model.h"
 
 namespace walshift::consensus {
 namespace {
 
 Member make_member(NodeId id) {
   return {id, fmt::format("node{}", id), fmt::format("host:{}", id), id == 4 ? NodeId{2} : kNoNode};
-}
-
-bool is_electable(const Membership& membership, const std::function<bool(NodeId)>& can_vote) {
-  return membership.find_quorum_value(get_election_quorum, can_vote);
 }
 
 }  // namespace
@@ -24,7 +21,9 @@ wal::LogPosition SimulatedCluster::Node::get_insert_position() const {
 }
 
 wal::LogPosition SimulatedCluster::Node::get_flush_position() const {
-  return disk.get_position(disk.flushed_count);
+  const wal::LogPosition position = disk.get_position(disk.flushed_count);
+  synced_lsns[position.term] = std::max(synced_lsns[position.term], position.lsn);
+  return position;
 }
 
 wal::TermHistory SimulatedCluster::Node::get_term_history() const {
@@ -133,6 +132,7 @@ void SimulatedCluster::Node::publish_commit_lsn(Lsn commit_lsn) {
         cluster_.committed_membership_ = decode_membership(disk.memberships[committed_count]);
       }
       cluster_.check_electable_nodes();
+      cluster_.check_zones_of_commit(*this);
     }
     ASSERT_EQ(disk.record_terms[committed_count], committed_terms[committed_count])
         << "node " << id << " committed a different record at index " << committed_count;
@@ -146,17 +146,38 @@ void SimulatedCluster::check_electable_nodes() const {
     const std::vector<Term>& terms = candidate.disk.record_terms;
     if (!candidate.has_replaced_disk &&
         (index >= terms.size() || terms[index] != committed_terms_[index])) {
-      EXPECT_FALSE(is_electable(candidate.get_logged_membership(),
-                                [&](NodeId id) {
-                                  const Node& voter = nodes_[id - 1];
-                                  return !voter.disk.state.is_recovering &&
-                                         !voter.has_replaced_disk &&
-                                         voter.get_flush_position() <=
-                                             candidate.get_insert_position();
-                                }))
+      EXPECT_FALSE(model::can_elect(candidate.get_logged_membership(),
+                                    [&](NodeId id) {
+                                      const Node& voter = nodes_[id - 1];
+                                      return !voter.disk.state.is_recovering &&
+                                             !voter.has_replaced_disk &&
+                                             voter.get_flush_position() <=
+                                                 candidate.get_insert_position();
+                                    }))
           << "node " << candidate.id << " is electable without the record at index " << index;
     }
   }
+}
+
+// I10. A disk counts even if it was destroyed while its acknowledgment was under way.
+void SimulatedCluster::check_zones_of_commit(const Node& primary) const {
+  const Lsn end_lsn = SimulatedDisk::kFirstLsn + committed_terms_.size();
+  const Membership membership = primary.get_logged_membership();
+  std::set<std::string_view> voter_zones;
+  std::set<std::string_view> synced_zones;
+  for (const Member& member : membership.members) {
+    if (member.state == VotingState::kLearner || member.state == VotingState::kLeaving) {
+      continue;
+    }
+    voter_zones.insert(member.zone);
+    const std::map<Term, Lsn>& lsns = nodes_[member.id - 1].synced_lsns;
+    if (const auto entry = lsns.find(primary.disk.record_terms.back());
+        entry != lsns.end() && entry->second >= end_lsn) {
+      synced_zones.insert(member.zone);
+    }
+  }
+  EXPECT_TRUE(voter_zones.size() < 2 || voter_zones.contains("") || synced_zones.size() >= 2)
+      << "node " << primary.id << " committed in one zone of " << format_membership(membership);
 }
 
 void SimulatedCluster::check_lease(const Node& primary) const {
@@ -164,12 +185,12 @@ void SimulatedCluster::check_lease(const Node& primary) const {
     return id != primary.id && nodes_[id - 1].heartbeat_received_at + 300ms < primary.lease_expiry;
   };
   EXPECT_FALSE(primary.lease_expiry > now_ &&
-               is_electable(primary.get_logged_membership(), can_vote_during_lease))
+               model::can_elect(primary.get_logged_membership(), can_vote_during_lease))
       << "the lease of node " << primary.id << " does not prevent an election";
 }
 
-SimulatedCluster::SimulatedCluster(size_t member_count, uint64_t seed)
-    : initial_member_count_(member_count), random_(seed) {
+SimulatedCluster::SimulatedCluster(size_t member_count, uint64_t seed, std::string_view zones)
+    : initial_member_count_(member_count), initial_zones_(zones), random_(seed) {
   for (NodeId id = 1; id <= member_count; ++id) {
     nodes_.emplace_back(*this, id);
   }
@@ -183,11 +204,14 @@ std::vector<Member> SimulatedCluster::make_initial_members(NodeId id) const {
   std::vector<Member> members;
   for (NodeId member_id = 1; member_id <= std::max(id, initial_member_count_); ++member_id) {
     members.push_back(make_member(member_id));
+    if (member_id <= initial_zones_.size() && initial_zones_[member_id - 1] != '-') {
+      members.back().zone = initial_zones_[member_id - 1];
+    }
   }
   return members;
 }
 
-bool SimulatedCluster::add_member(NodeId primary_id) {
+bool SimulatedCluster::add_member(NodeId primary_id, const std::string& zone) {
   std::optional<Consensus>& primary = get_node(primary_id).consensus;
   if (!primary || !primary->can_change_membership(now_)) {
     return false;
@@ -197,23 +221,45 @@ bool SimulatedCluster::add_member(NodeId primary_id) {
     start_node(nodes_.emplace_back(*this, id).id);
   }
   Member member = make_member(id);
+  member.zone = zone;
   member.upstream = random_() % 2 == 0 ? kNoNode : primary->get_membership().members.back().id;
   primary->add_member(member, now_);
   return true;
 }
 
-bool SimulatedCluster::remove_member(NodeId primary_id, NodeId id) {
+bool SimulatedCluster::try_change_member(NodeId primary_id, NodeId id,
+                                         const std::function<void(Consensus&)>& change) {
   std::optional<Consensus>& primary = get_node(primary_id).consensus;
   if (!primary || !primary->can_change_membership(now_) ||
       primary->get_membership().find_member(id) == nullptr) {
     return false;
   }
   try {
-    primary->remove_member(id, now_);
+    change(*primary);
     return true;
   } catch (const Error&) {
     return false;
   }
+}
+
+bool SimulatedCluster::remove_member(NodeId primary_id, NodeId id) {
+  return try_change_member(primary_id, id,
+                           [&](Consensus& primary) { primary.remove_member(id, now_); });
+}
+
+bool SimulatedCluster::change_zone(NodeId primary_id, NodeId id, const std::string& zone) {
+  return try_change_member(primary_id, id,
+                           [&](Consensus& primary) { primary.change_zone(id, zone, now_); });
+}
+
+std::vector<NodeId> SimulatedCluster::list_zone_members(std::string_view zone) const {
+  std::vector<NodeId> ids;
+  for (const Member& member : committed_membership_.members) {
+    if (member.zone == zone) {
+      ids.push_back(member.id);
+    }
+  }
+  return ids;
 }
 
 void SimulatedCluster::start_node(NodeId id) {
@@ -274,6 +320,16 @@ void SimulatedCluster::reset_connections(NodeId id) {
 void SimulatedCluster::isolate_node(NodeId id) {
   for (const Node& peer : nodes_) {
     blocked_links.insert({{id, peer.id}, {peer.id, id}});
+  }
+}
+
+void SimulatedCluster::isolate_nodes(const std::vector<NodeId>& ids) {
+  for (const Node& peer : nodes_) {
+    for (const NodeId id : ids) {
+      if (std::ranges::count(ids, peer.id) == 0) {
+        blocked_links.insert({{id, peer.id}, {peer.id, id}});
+      }
+    }
   }
 }
 
@@ -395,6 +451,20 @@ bool SimulatedCluster::run_until_commit(Duration timeout) {
                                 SimulatedDisk::kFirstLsn + committed_terms_.size()} > start;
       },
       timeout);
+}
+
+std::string SimulatedCluster::describe_nodes() const {
+  std::string text;
+  for (const Node& node : nodes_) {
+    const Membership membership = node.get_logged_membership();
+    text += fmt::format(
+        "\nnode {}: term {}, log end {}/{}, is_recovering {}, is_voter {}, membership {}: {}",
+        node.id, node.disk.state.term, node.get_insert_position().term,
+        node.get_insert_position().lsn, node.disk.state.is_recovering,
+        node.consensus && node.consensus->is_voter(), membership.version,
+        format_membership(membership));
+  }
+  return text;
 }
 
 NodeId SimulatedCluster::find_primary() const {

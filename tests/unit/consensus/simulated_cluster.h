@@ -75,6 +75,8 @@ class SimulatedCluster {
 
     const NodeId id;
     SimulatedDisk disk;
+    // The highest position in each term that a disk of the node has reported as synced.
+    mutable std::map<Term, Lsn> synced_lsns;
     Witness witness;
     bool has_replaced_disk = false;                // Until the node is a voter again.
     std::optional<Consensus> consensus;            // nullopt while the node is down.
@@ -106,7 +108,8 @@ class SimulatedCluster {
     SimulatedCluster& cluster_;
   };
 
-  SimulatedCluster(size_t member_count, uint64_t seed);
+  // `zones` is empty, or has a letter for the zone of each member, or '-' for none.
+  SimulatedCluster(size_t member_count, uint64_t seed, std::string_view zones = {});
 
   Node& get_node(NodeId id) { return nodes_[id - 1]; }
   TimePoint get_time() const { return now_; }
@@ -116,9 +119,13 @@ class SimulatedCluster {
   const Membership& get_committed_membership() const { return committed_membership_; }
   size_t get_membership_record_count() const { return membership_record_count_; }
 
-  // Both ask the node `primary_id` for the change, and return false if it refuses.
-  bool add_member(NodeId primary_id);
+  // By the committed membership.
+  std::vector<NodeId> list_zone_members(std::string_view zone) const;
+
+  // These ask the node `primary_id` for the change, and return false if it refuses.
+  bool add_member(NodeId primary_id, const std::string& zone = {});
   bool remove_member(NodeId primary_id, NodeId id);
+  bool change_zone(NodeId primary_id, NodeId id, const std::string& zone);
 
   void start_node(NodeId id);
   // Loses the unflushed records and closes the node's connections.
@@ -128,6 +135,8 @@ class SimulatedCluster {
   // The node must be down.
   void replace_disk(NodeId id, SimulatedDisk disk);
   void isolate_node(NodeId id);
+  // They keep their links to each other.
+  void isolate_nodes(const std::vector<NodeId>& ids);
   // Tells the peers that their connections to the node have closed.
   void reset_connections(NodeId id);
   // Does nothing unless they were reset.
@@ -141,6 +150,9 @@ class SimulatedCluster {
 
   // Returns the node that accepts writes in the highest term, or kNoNode.
   NodeId find_primary() const;
+
+  // For the messages of failed tests.
+  std::string describe_nodes() const;
 
   std::set<std::pair<NodeId, NodeId>> blocked_links;  // (sender, recipient)
   unsigned loss_percent = 0;                          // Also the share of duplicated messages.
@@ -156,13 +168,17 @@ class SimulatedCluster {
   };
 
   std::vector<Member> make_initial_members(NodeId id) const;
+  bool try_change_member(NodeId primary_id, NodeId id,
+                         const std::function<void(Consensus&)>& change);
   void check_electable_nodes() const;
+  void check_zones_of_commit(const Node& primary) const;
   void check_lease(const Node& primary) const;
   void run_step();
   void stream_records(Node& node);
   void transmit(const Delivery& delivery);
 
   const NodeId initial_member_count_;
+  const std::string initial_zones_;
   std::mt19937_64 random_;
   TimePoint now_ = TimePoint(1h);
   std::deque<Node> nodes_;

@@ -102,6 +102,14 @@ TEST_F(StreamPacerTest, StandbyWithoutAVoteIsNoMember) {
   EXPECT_NEAR(fast.frame_count, 200, 1);
 }
 
+TEST_F(StreamPacerTest, FastStandbyThatCompletesNoQuorumDoesNotStandInForADistantOne) {
+  fast.is_voter = false;
+  slow.latency = 3ms;
+  run_for(100ms);
+  run_for(1s);
+  EXPECT_NEAR(fast.frame_count, 200, 1);
+}
+
 TEST_F(StreamPacerTest, LowLagRequestShortensTheIntervalUntilItExpires) {
   pacer.record_low_lag_request(slow.id, now);
   run_for(StreamPacer::kLowLagDuration);

@@ -1,0 +1,186 @@
+"""Availability zones: their commands, their status, and the quorums that follow from them."""
+
+import collections
+import concurrent.futures
+import json
+import shutil
+import threading
+import tomllib
+
+import psycopg
+import pytest
+
+from harness.system import run_command, wait_until
+
+ZONES = ["a", "a", "b", "c"]
+
+
+def get_summary(cluster):
+    return json.loads(cluster.run_command("status", "--json").stdout)["clusters"][0]
+
+
+def get_zones(cluster):
+    return [node["zone"] for node in get_summary(cluster)["nodes"]]
+
+
+def wait_for_zone_tolerance(cluster):
+    wait_until(lambda: get_summary(cluster)["survives_zone_loss"], "survives_zone_loss")
+
+
+def destroy_nodes(cluster, nodes):
+    cluster.kill(nodes)
+    for node in nodes:
+        node.remove_witness()
+        shutil.rmtree(node.directory)
+
+
+def test_status_names_the_failures_that_would_stop_writes(start_cluster):
+    cluster = start_cluster(zones=ZONES)
+    first, second, third, fourth = cluster.nodes
+    wait_for_zone_tolerance(cluster)
+    summary = get_summary(cluster)
+    assert [(node["zone"], node["is_voter"]) for node in summary["nodes"]] == [
+        (zone, True) for zone in ZONES]
+    assert summary["critical_nodes"] == summary["critical_zones"] == []
+    assert "survives the loss of any zone" in cluster.run_command("status").stdout
+    assert "--zones does not apply" in cluster.run_command("up", "--zones", "a,b,c,d").stderr
+
+    cluster.switch_primary(third)
+    wait_until(lambda: [node.get_status()["upstream"] for node in cluster.nodes]
+               == [third.name, first.name, None, third.name], "node2 to cascade within its zone")
+    fourth.stop()
+    summary = get_summary(cluster)
+    assert (summary["survives_zone_loss"], summary["critical_nodes"], summary["critical_zones"]
+            ) == (False, [third.name], ["a", "b"])
+    assert ("writes would stop without node3, or zone a, or zone b"
+            in cluster.run_command("status").stdout)
+    wait_until(lambda: any(line.startswith("walshift_survives_zone_loss") and line.endswith(" 0")
+                           for line in third.fetch_text("/metrics").splitlines()), "the metric")
+
+
+def test_one_zone_acknowledges_no_commit_and_status_says_why(start_cluster):
+    cluster = start_cluster(zones=ZONES)
+    first, second, third, fourth = cluster.nodes
+    first.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    with first.connect() as connection:
+        cluster.kill([third, fourth])
+        with pytest.raises(psycopg.Error):
+            connection.execute("INSERT INTO items VALUES (1)")
+    wait_until(lambda: "one_zone" in [problem["code"]
+                                      for problem in get_summary(cluster)["problems"]], "one_zone")
+    third.start()
+    cluster.get_primary().execute("INSERT INTO items VALUES (2)")
+
+
+def test_running_cluster_gets_zones_under_load_and_then_survives_one(cluster):
+    first, second, third, fourth = cluster.nodes
+    first.execute("CREATE TABLE items (id serial PRIMARY KEY)")
+    first.execute("SELECT pg_create_logical_replication_slot('kept', 'test_decoding')")
+    is_finished = threading.Event()
+
+    def insert_rows():
+        row_count = 0
+        with first.connect() as connection:
+            while not is_finished.is_set():
+                row_count += connection.execute("INSERT INTO items DEFAULT VALUES").rowcount
+        return row_count
+
+    term = first.get_status()["term"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        writer = executor.submit(insert_rows)
+        try:
+            for node, zone in zip(cluster.nodes, ZONES):
+                assert "not every node has a zone" in cluster.run_command("status").stdout
+                assert not get_summary(cluster)["survives_zone_loss"]
+                cluster.run_command("alter-node", "--node", node.name, "--zone", zone.upper())
+        finally:
+            is_finished.set()
+    assert first.get_status()["term"] == term
+    wait_for_zone_tolerance(cluster)
+    wait_until(lambda: fourth.get_status()["upstream"] == first.name, "a direct stream to node4")
+
+    destroy_nodes(cluster, [first, second])
+    primary = cluster.get_primary()
+    primary.execute("INSERT INTO items DEFAULT VALUES")
+    assert primary.fetch_value(
+        "SELECT count(*) FROM pg_logical_slot_peek_changes('kept', NULL, NULL) "
+        "WHERE starts_with(data, 'table')") == writer.result() + 1
+    cluster.start()
+    assert first.fetch_value("SELECT count(*) FROM items") == writer.result() + 1
+    cluster.stop()
+    assert get_zones(cluster) == ZONES
+
+
+def test_membership_commands_keep_two_zones(start_cluster):
+    cluster = start_cluster(zones=ZONES)
+    first, second, third, fourth = cluster.nodes
+    assert "needs a zone" in cluster.run_command("add-node", check=False).stderr
+    assert "must have 1 to 63" in cluster.run_command(
+        "alter-node", "--node", first.name, "--zone", "", check=False).stderr
+    first.execute("CREATE ROLE visitor")
+    with pytest.raises(psycopg.errors.InsufficientPrivilege):
+        first.execute("SET ROLE visitor; SELECT walshift_alter_node('node3', 'a')")
+    fourth.stop()
+    for arguments in ["remove-node"], ["alter-node", "--zone", "a"]:
+        assert "two zones" in cluster.run_command(*arguments, "--node", third.name,
+                                                  check=False).stderr
+    fourth.start()
+    cluster.add_node("--zone", "b")
+    cluster.remove_node(third)
+    cluster.restart_nodes()
+    assert get_zones(cluster) == ["a", "a", "c", "b"]
+    wait_for_zone_tolerance(cluster)
+
+
+def test_restart_refuses_the_only_node_of_the_second_zone(start_cluster):
+    cluster = start_cluster(zones=["a", "a", "a", "b"])
+    assert "too few other nodes or zones" in cluster.run_command(
+        "restart", "--node", "node4", check=False).stderr
+
+
+def initialize_fleet(binary, directory, lines, *arguments):
+    (directory / "hosts").write_text("\r\n".join(lines))
+    return run_command(binary, "cluster", "init", "--data-directory", directory / "fleet",
+                       "--hosts", directory / "hosts", *arguments, check=False)
+
+
+def test_init_spreads_clusters_over_zones_and_hosts(walshift_binary, tmp_path):
+    lines = [f"'{zone}{number}.example'\t Zone = {zone.upper()}  # A comment."
+             for zone in "abc" for number in range(4)]
+    result = initialize_fleet(walshift_binary, tmp_path, lines, "--clusters", 12)
+    assert result.returncode == 0 and "cannot survive" not in result.stdout
+    node_counts, primary_counts = collections.Counter(), collections.Counter()
+    for path in tmp_path.glob("fleet/*/node1.toml"):
+        members = {member["name"]: member for member in tomllib.loads(path.read_text())["members"]}
+        hosts = [member["peer_address"].partition(":")[0] for member in members.values()]
+        assert [member["zone"] for member in members.values()] == [host[0] for host in hosts]
+        assert len(set(hosts)) == 4 and len({host[0] for host in hosts}) == 3
+        [cascading] = [member for member in members.values() if "upstream" in member]
+        assert members[cascading["upstream"]]["zone"] == cascading["zone"]
+        node_counts.update(hosts)
+        primary_counts[hosts[0]] += 1
+    assert len(node_counts) == 12 and max(node_counts.values()) <= 5
+    assert set(primary_counts.values()) == {1}
+
+
+@pytest.mark.parametrize("zones, exit_code, message", [
+    ("aabb", 0, "cannot survive the loss of a zone: writes can stop without zone a or b"),
+    ("aaaa", 0, "cannot survive the loss of a zone: all nodes are in zone a"),
+    ("----", 0, "cannot survive the loss of a zone: the hosts have no zone=NAME"),
+    ("ab-c", 1, 'line 3: only one of the hosts "host0" and "host2" has a zone'),
+    ("ab?c", 1, 'line 3: zone "?" must have')])
+def test_init_names_a_layout_that_cannot_survive_a_zone(walshift_binary, tmp_path, zones, exit_code,
+                                                        message):
+    result = initialize_fleet(walshift_binary, tmp_path, [
+        f"host{index}" + ("" if zone == "-" else f" zone={zone}")
+        for index, zone in enumerate(zones)])
+    assert result.returncode == exit_code and message in result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("arguments", [["--zones", "a,b,c", "--nodes", 4], ["--zones", "a,,b,c"],
+                                       ["--zones", "a,b,c,d,e,f,g"]])
+def test_up_refuses_an_invalid_list_of_zones(walshift_binary, tmp_path, arguments):
+    result = run_command(walshift_binary, "cluster", "up", "--data-directory", tmp_path,
+                         *arguments, check=False)
+    assert result.returncode != 0 and "zone" in result.stderr
+    assert not (tmp_path / "cluster1").exists()
