@@ -2,15 +2,16 @@
 
 #include <algorithm>
 
+#include "common/thread_index.h"
+
 namespace walshift {
 
-void DurationHistogram::record_duration(Duration duration) {
-  static std::atomic<size_t> thread_count = 0;
-  thread_local const size_t thread_index = thread_count++;
-  Shard& shard = shards_[thread_index % shards_.size()];
+size_t DurationHistogram::record_duration(Duration duration) {
+  Shard& shard = shards_[get_thread_index() % shards_.size()];
   const auto bucket_index = std::ranges::lower_bound(kUpperBounds, duration) - kUpperBounds.begin();
   shard.bucket_counts[bucket_index].fetch_add(1, std::memory_order_relaxed);
   shard.sum_microseconds.fetch_add(duration / 1us, std::memory_order_relaxed);
+  return bucket_index;
 }
 
 DurationHistogram::Totals DurationHistogram::compute_totals() const {

@@ -20,7 +20,8 @@ class DurationHistogram {
     double sum_seconds = 0;
   };
 
-  void record_duration(Duration duration);
+  // Returns the index of the bucket.
+  size_t record_duration(Duration duration);
   Totals compute_totals() const;
 
  private:

@@ -131,6 +131,7 @@ size_t LinkStream::read_some(std::span<char> buffer, TimePoint deadline,
   runtime::Task& task = runtime::Task::get_current();
   task.check_interrupts(interrupts);
   std::optional<size_t> size;
+  const runtime::WaitScope scope(runtime::WaitEvent::kClientRead);
   if (!task.wait_until([&] { return (size = try_read(buffer)).has_value(); }, deadline,
                        interrupts)) {
     throw Error(sql_state::kConnectionFailure, "timeout while receiving from a relayed client")
@@ -146,6 +147,8 @@ bool LinkStream::wait_ready(bool is_write_pending, TimePoint deadline) {
   };
   if (!is_readable() && !(is_write_pending && credit_size_ > 0)) {
     guard.unlock();
+    const runtime::WaitScope scope(is_write_pending ? runtime::WaitEvent::kClientWrite
+                                                    : runtime::WaitEvent::kClientRead);
     runtime::Task::get_current().park(deadline);
     guard.lock();
   }
@@ -170,6 +173,7 @@ void LinkStream::wait_for_peer(const std::function<bool()>& condition, TimePoint
     deadline = std::min(deadline, make_deadline(output_timeout_));
   }
   bool is_met = false;
+  const runtime::WaitScope scope(runtime::WaitEvent::kClientWrite);
   runtime::Task::get_current().wait_until(
       [&] {
         const LockGuard guard(link_->mutex_);

@@ -67,7 +67,8 @@ class Replicator::Implementation final : private consensus::Environment {
         listener_(listener),
         commit_file_(options_.directory, wal),
         commit_watermark_(std::min(std::max(options_.committed_lsn, commit_file_.get_lsn()),
-                                   wal.get_flush_position().lsn)),
+                                   wal.get_flush_position().lsn),
+                          std::make_unique<runtime::LsnHistory>()),
         peer_hold_(wal.get_retention().acquire_oldest_hold("the peers")),
         socket_listener_(loop_, runtime::parse_address(configured_address_)),
         witness_file_(options_, wal),
@@ -707,6 +708,7 @@ bool Replicator::wait_for_lease() const {
   if (has_lease()) [[likely]] {
     return true;
   }
+  const runtime::WaitScope scope(runtime::WaitEvent::kLease);
   UniqueLock lock(implementation_->mutex_);
   const Leadership& leadership = implementation_->status_.leadership;
   const Term term = leadership.term;

@@ -85,6 +85,8 @@ class EventLoop::Coroutine final : public Task, private Job {
   enum class Status : uint8_t { kRunning, kNotified, kParked };
   enum class Suspension : uint8_t { kPark, kYield, kYieldToBatch };
 
+  bool is_parked() const override { return status_ == Status::kParked; }
+
   void suspend(Suspension suspension) {
     suspension_ = suspension;
     fiber_.suspend();

@@ -116,6 +116,7 @@ void run_blocking(const std::function<void()>& function) {
     is_done = true;
     waiter->unpark();
   });
+  const WaitScope scope(WaitEvent::kIoPool);
   task.wait_until([&] { return is_done.load(); }, kNoDeadline, Interrupts::kNone);
   if (exception) {
     std::rethrow_exception(exception);
@@ -142,6 +143,7 @@ struct BackgroundJob::State {
     if (!Task::get_current().is_coroutine()) {
       run_once();
     }
+    const WaitScope scope(WaitEvent::kIoPool);
     UniqueLock lock(mutex);
     done.wait_until(
         lock, [this]() REQUIRES(mutex) { return is_done; }, kNoDeadline, Interrupts::kNone);

@@ -106,6 +106,7 @@ MemoryPool::GrantPtr MemoryPool::acquire_memory(const Request& request) {
     }
     task.check_interrupts(request.interrupts);
     lock.unlock();
+    const WaitScope scope(WaitEvent::kMemory);
     task.park(std::min(request.deadline, now + kPollInterval));
     lock.lock();
   }

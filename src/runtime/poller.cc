@@ -110,6 +110,7 @@ void PolledDescriptor::handle_events(uint32_t events, WakeupList& wakeups) {
 bool PolledDescriptor::wait_until_ready(Direction direction, TimePoint deadline,
                                         Interrupts interrupts) {
   const Alarm alarm(*this, direction);
+  const WaitScope scope(direction == kRead ? WaitEvent::kClientRead : WaitEvent::kClientWrite);
   return Task::get_current().wait_until([&] { return is_ready(direction); }, deadline, interrupts);
 }
 

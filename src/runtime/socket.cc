@@ -170,6 +170,7 @@ bool Socket::wait_ready(bool is_write_pending, TimePoint deadline) {
     write_alarm.emplace(*descriptor_, kWrite);
   }
   if (!descriptor_->is_ready(kRead) && !(is_write_pending && descriptor_->is_ready(kWrite))) {
+    const WaitScope scope(is_write_pending ? WaitEvent::kClientWrite : WaitEvent::kClientRead);
     Task::get_current().park(deadline);
   }
   return descriptor_->is_ready(kRead);
@@ -223,6 +224,7 @@ void Socket::wait_for_output(OutputState state) {
     if (get_monotonic_time() >= interruptible_time) {
       task.check_interrupts(Interrupts::kFatalOnly);
     }
+    const WaitScope scope(WaitEvent::kClientWrite);
     task.park(make_deadline(interval));
   }
 }

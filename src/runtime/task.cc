@@ -15,7 +15,9 @@ class ThreadTask final : public Task {
  public:
   void park(TimePoint deadline) override {
     const LockGuard lock(mutex_);
+    is_parked_.store(true, std::memory_order_relaxed);
     condition_.wait_until(mutex_, [&]() REQUIRES(mutex_) { return is_notified_; }, deadline);
+    is_parked_.store(false, std::memory_order_relaxed);
     is_notified_ = false;
   }
 
@@ -31,6 +33,9 @@ class ThreadTask final : public Task {
   bool is_coroutine() const override { return false; }
 
  private:
+  bool is_parked() const override { return is_parked_.load(std::memory_order_relaxed); }
+
+  std::atomic<bool> is_parked_ = false;
   Mutex mutex_;
   ConditionVariable condition_;
   bool is_notified_ GUARDED_BY(mutex_) = false;
@@ -53,8 +58,23 @@ thread_local TimePoint slice_deadline;
 }
 
 void Task::set_current(Task* task) {
+  if (current_coroutine != nullptr) {
+    current_coroutine->is_on_thread_.store(false, std::memory_order_relaxed);
+  }
+  if (task != nullptr) {
+    task->is_on_thread_.store(true, std::memory_order_relaxed);
+  }
   current_coroutine = task;
   slice_call_count = 0;
+}
+
+WaitEvent Task::get_wait_event() const {
+  // A task that resumes during this call must not appear to wait outside any WaitScope.
+  const WaitEvent event = wait_event_.load();
+  if (is_parked()) {
+    return event != WaitEvent::kOther ? event : wait_event_.load();
+  }
+  return is_on_thread_ || !is_coroutine() ? WaitEvent::kCpu : WaitEvent::kCpuQueue;
 }
 
 void Task::interrupt(Error error) {
@@ -120,6 +140,7 @@ void Task::check_interrupts(Interrupts interrupts) {
 }
 
 void sleep_for(Duration duration, Interrupts interrupts) {
+  const WaitScope scope(WaitEvent::kSleep);
   Task::get_current().wait_until([] { return false; }, make_deadline(duration), interrupts);
 }
 

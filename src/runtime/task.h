@@ -9,7 +9,9 @@
 #include "common/adaptive_mutex.h"
 #include "common/clock.h"
 #include "common/error.h"
+#include "common/identifiers.h"
 #include "common/injection.h"
+#include "runtime/wait_event.h"
 
 namespace walshift::runtime {
 
@@ -22,8 +24,9 @@ enum class Interrupts { kAll, kFatalOnly, kNone };
 // primitive is built on park and unpark, so it works for both. A coroutine may wait inside a catch
 // block or a destructor.
 //
-// unpark, interrupt, is_urgent and set_blocking_others are thread-safe; keep the task alive with
-// shared_from_this. The other methods are for the task itself.
+// unpark, interrupt, is_urgent, set_blocking_others and the getters of the wait event are
+// thread-safe; keep the task alive with shared_from_this. The other methods are for the task
+// itself.
 class Task : public std::enable_shared_from_this<Task> {
  public:
   virtual ~Task() = default;
@@ -59,6 +62,12 @@ class Task : public std::enable_shared_from_this<Task> {
   }
   bool is_blocking_others() const { return is_blocking_others_.load(std::memory_order_relaxed); }
 
+  // Returns kCpu, kCpuQueue, or for a parked task the event of its WaitScope.
+  WaitEvent get_wait_event() const;
+  // The arguments of its WaitScope, whether or not it is parked.
+  WaitEvent get_scope_event() const { return wait_event_.load(std::memory_order_relaxed); }
+  Lsn get_wait_lsn() const { return wait_lsn_.load(std::memory_order_relaxed); }
+
   // Makes the current or next interruptible wait throw `error`. A fatal error stays pending
   // forever; any other is thrown once.
   void interrupt(Error error);
@@ -90,17 +99,43 @@ class Task : public std::enable_shared_from_this<Task> {
   // Sets what get_current returns on this thread; nullptr selects the thread's own task.
   static void set_current(Task* task);
 
+  // True from the suspension in park until the task is unparked.
+  virtual bool is_parked() const = 0;
+
  private:
   friend class InterruptDeferral;
+  friend class WaitScope;
   friend void yield_if_due(Interrupts interrupts);
 
   std::atomic<bool> is_urgent_ = false;
   std::atomic<bool> is_blocking_others_ = false;
+  std::atomic<bool> is_on_thread_ = false;  // Only for a coroutine.
+  std::atomic<WaitEvent> wait_event_ = WaitEvent::kOther;
   bool are_interrupts_deferred_ = false;
   std::atomic<bool> has_interrupt_ = false;
+  std::atomic<Lsn> wait_lsn_ = kInvalidLsn;
   AdaptiveMutex interrupt_mutex_;
   TimePoint statement_deadline_ = kNoDeadline;
   std::unique_ptr<Error> interrupt_ GUARDED_BY(interrupt_mutex_);
+};
+
+// Names the waits of the current task while it exists. The outermost one counts, so that a caller
+// can replace the generic event of a primitive.
+class WaitScope {
+ public:
+  explicit WaitScope(WaitEvent event, Lsn lsn = kInvalidLsn) {
+    if (outer_event_ == WaitEvent::kOther) {
+      task_.wait_lsn_.store(lsn, std::memory_order_relaxed);
+      task_.wait_event_.store(event, std::memory_order_relaxed);
+    }
+  }
+  WaitScope(const WaitScope&) = delete;
+  WaitScope& operator=(const WaitScope&) = delete;
+  ~WaitScope() { task_.wait_event_.store(outer_event_, std::memory_order_relaxed); }
+
+ private:
+  Task& task_ = Task::get_current();
+  const WaitEvent outer_event_ = task_.wait_event_.load(std::memory_order_relaxed);
 };
 
 inline void check_interrupts() { Task::get_current().check_interrupts(); }

@@ -80,6 +80,9 @@ void Watermark::advance_to(Lsn lsn, WakeupList& wakeups) {
   if (lsn <= get_lsn()) {
     return;
   }
+  if (history_) {
+    history_->add_entry(lsn, get_monotonic_time());
+  }
   lsn_.store(lsn, std::memory_order_release);
   if (lsn < min_target_lsn_) {
     return;

@@ -11,6 +11,7 @@
 #include "common/cache_line.h"
 #include "common/identifiers.h"
 #include "common/mutex.h"
+#include "runtime/lsn_history.h"
 #include "runtime/task.h"
 
 namespace walshift::runtime {
@@ -85,6 +86,13 @@ class Watermark {
 
   explicit Watermark(Lsn lsn = kInvalidLsn) : lsn_(lsn) {}
 
+  // Also records the time of each advance in `history`.
+  Watermark(Lsn lsn, std::unique_ptr<LsnHistory> history)
+      : lsn_(lsn), history_(std::move(history)) {}
+
+  // Requires the constructor that takes it.
+  const LsnHistory& get_history() const { return *history_; }
+
   Lsn get_lsn() const { return lsn_.load(std::memory_order_acquire); }
 
   // Has no effect unless `lsn` is higher than the current value.
@@ -108,6 +116,7 @@ class Watermark {
 
   // Readers of lsn_ far outnumber its changes, while each waiter writes the members after it.
   alignas(kCacheLineSize) std::atomic<Lsn> lsn_;
+  const std::unique_ptr<LsnHistory> history_;
   alignas(kCacheLineSize) mutable AdaptiveMutex mutex_;
   // Unordered, so that adding one reads no other. A group commit removes a large part of them.
   mutable std::vector<Waiter> waiters_ GUARDED_BY(mutex_);

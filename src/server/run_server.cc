@@ -15,6 +15,7 @@
 #include "runtime/crash_report.h"
 #include "runtime/signals.h"
 #include "runtime/worker.h"
+#include "server/accounting/time_accounting.h"
 #include "server/client_listener.h"
 #include "server/cluster_creation.h"
 #include "server/http/credentials.h"
@@ -155,10 +156,10 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   register_subscription_views(engine.get_virtual_tables());
   announce_function_side_effects(engine.get_functions());
   restrict_privileged_functions(engine.get_functions());
-  DurationHistogram commit_durations;
+  TimeAccounting accounting;
   SubscriptionService subscriptions(*node, settings);
-  const ServerContext server{configuration,    *node,  engine,       sessions, settings,
-                             commit_durations, *relay, subscriptions};
+  const ServerContext server{configuration, *node,      engine, sessions,
+                             settings,      accounting, *relay, subscriptions};
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);
@@ -171,6 +172,8 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   statistics_loop.spawn([&server] { run_statistics_task(server); });
   timer_loop.spawn([&node] { log_problems(*node); });
   const runtime::Worker settings_worker("settings", [&] { run_cluster_settings_task(server); });
+  const runtime::Worker wait_sampler("wait-sampler",
+                                     [&] { accounting.waits.run_sampler(sessions, *node); });
   const runtime::Worker subscription_launcher("subscriptions",
                                               [&] { subscriptions.run_launcher(); });
   log_info("node \"{}\" of cluster \"{}\" listens on {}", configuration.node_name,

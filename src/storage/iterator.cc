@@ -67,6 +67,7 @@ class ChunkedIterator final : public Iterator {
       source_.reset();
     }
     if (uses_io_pool_) {
+      const runtime::WaitScope scope(runtime::WaitEvent::kRowRead);
       runtime::run_blocking([this] { copy_entries(); });
     }
     check_read_status(database_, source_->get_status(), "scan");

@@ -80,6 +80,7 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
     return get_monotonic_time() >= completion_time && try_read();
   };
   if (!runtime::Task::get_current().is_coroutine() || !(try_read() || try_read_after_yield())) {
+    const runtime::WaitScope scope(runtime::WaitEvent::kRowRead);
     runtime::run_blocking([&] { status = database.Get(options, key, &value); });
   }
   if (status.IsNotFound()) {

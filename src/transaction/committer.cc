@@ -30,6 +30,7 @@ Lsn Committer::commit_writes() {
     wait_for_xid_end(context_.end_xid());
     visibility_.wait_for_dependencies();
   } else {
+    append_time_ = get_monotonic_time();
     release_locks_early(end_lsn);
     visibility_.clear_dependencies();  // They precede this record in the log.
     // A chunked lean commit has no place for the xid, whose end follows it.
@@ -165,6 +166,7 @@ void Committer::wait_for_xid_end(Lsn end_lsn) {
 }
 
 void Committer::wait_for_commit(Lsn end_lsn) {
+  const runtime::WaitScope scope(runtime::WaitEvent::kCommit, end_lsn);
   try {
     context_.get_primary_state().wait_until_visible(end_lsn, runtime::Interrupts::kFatalOnly);
   } catch (const Error& error) {

@@ -15,6 +15,7 @@ class Committer {
 
   bool try_set_session_tag(std::string_view tag);
   Lsn commit_writes();
+  TimePoint get_append_time() const { return append_time_; }
 
  private:
   Lsn append_commit();
@@ -29,6 +30,7 @@ class Committer {
   Visibility& visibility_;
   PublicationTracker& publications_;
   std::string session_tag_entry_;
+  TimePoint append_time_;
 };
 
 }  // namespace walshift::transaction

@@ -166,6 +166,7 @@ SnapshotPtr Database::get_snapshot() const {
 }
 
 Lsn Database::wait_for_committed_lsn() const {
+  const runtime::WaitScope scope(runtime::WaitEvent::kCommitDependency);
   applied_watermark_.wait_for(commit_watermark_->get_lsn());
   return applied_watermark_.get_lsn();
 }

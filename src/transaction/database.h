@@ -150,7 +150,7 @@ class Database {
   const std::unique_ptr<SpillCompactor> spill_compactor_;
   catalog::History catalog_history_;
   const std::unique_ptr<Applier> applier_;
-  runtime::Watermark applied_watermark_;
+  runtime::Watermark applied_watermark_{kInvalidLsn, std::make_unique<runtime::LsnHistory>()};
   const runtime::Watermark* commit_watermark_ = &applied_watermark_;
   std::function<bool(Term)> wait_for_lease_ = [](Term) { return true; };
   std::atomic<uint64_t> catalog_version_ = 0;          // Of snapshot_.

@@ -22,7 +22,10 @@ std::optional<Lsn> TermLog::append_record(wal::RecordType type, std::string_view
 }
 
 void TermLog::wait_until_visible(Lsn end_lsn, runtime::Interrupts interrupts) const {
-  resolved_watermark_.wait_for(end_lsn, kNoDeadline, interrupts);
+  if (get_resolved_lsn() < end_lsn) {
+    const runtime::WaitScope scope(runtime::WaitEvent::kCommitDependency);
+    resolved_watermark_.wait_for(end_lsn, kNoDeadline, interrupts);
+  }
   check_not_superseded(end_lsn);
 }
 
@@ -38,6 +41,7 @@ void TermLog::mark_superseded(Lsn start_lsn) {
 
 void TermLog::wait_while_backlogged() const {
   while (store_.is_backlogged()) {
+    const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);
     runtime::sleep_for(kBacklogRetryInterval);
   }
 }

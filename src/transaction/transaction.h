@@ -76,6 +76,8 @@ class Transaction {
   // without changes. Ignores cancellation once the record is appended. Throws 40001 if the node's
   // term ended without the commit, or a fatal 08007 if a fatal interrupt left the outcome unknown.
   Lsn commit();
+  // When the latest commit with changes had appended its record.
+  TimePoint get_append_time() const { return committer_.get_append_time(); }
 
   // Commits, and continues as a new READ COMMITTED transaction.
   void commit_and_restart();

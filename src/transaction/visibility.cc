@@ -80,6 +80,7 @@ void Visibility::take_snapshot(bool is_query) {
   if (may_lack_catalog_change()) {
     context_.get_primary_state().wait_until_visible(view_.dependency_lsn);
   } else if (is_query && context_.is_repeatable_read()) {
+    const runtime::WaitScope scope(runtime::WaitEvent::kCommitDependency);
     database_.get_applied_watermark().wait_for(view_.dependency_lsn);
   }
   // prepare_read and restore_view change the snapshot without the catalog.

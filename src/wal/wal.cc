@@ -73,7 +73,7 @@ Wal::Wal(const WalOptions& options, const LogExtent& extent)
       tail_(std::make_unique<TailCache>(extent.end_lsn, options.tail_cache_size)),
       history_(saved_history_),
       insert_watermark_(extent.end_lsn),
-      flush_watermark_(extent.end_lsn),
+      flush_watermark_(extent.end_lsn, std::make_unique<runtime::LsnHistory>()),
       retention_(extent.oldest_lsn) {
   history_.truncate(extent.end_lsn);
   truncate_files(extent.end_lsn);

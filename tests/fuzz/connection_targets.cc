@@ -11,6 +11,7 @@
 #include "node/node.h"
 #include "protocol/handshake.h"
 #include "replication/channel.h"
+#include "server/accounting/time_accounting.h"
 #include "server/query_processor.h"
 #include "server/relay/relay_service.h"
 #include "server/relay/session_state.h"
@@ -126,7 +127,7 @@ class Server {
                     .replication = {1, {{1, "node1", find_free_address()}}, 1, "secret"},
                     .on_writable_term_changed = [] {}}};
   sql::Engine engine_;
-  DurationHistogram commit_durations_;
+  server::TimeAccounting accounting_;
   runtime::EventLoop relay_loop_{"relay"};
   server::RelayService relay_{settings_, node_, sessions_, relay_loop_};
   server::SubscriptionService subscriptions_{node_, settings_};
@@ -135,7 +136,7 @@ class Server {
                                        engine_,
                                        sessions_,
                                        settings_,
-                                       commit_durations_,
+                                       accounting_,
                                        relay_,
                                        subscriptions_};
   Oid user_oid_ = sql::kInitialRoleOid;

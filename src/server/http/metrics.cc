@@ -14,6 +14,7 @@
 #include "node/disk_space.h"
 #include "node/integrity_scanner.h"
 #include "node/node.h"
+#include "server/accounting/time_accounting.h"
 #include "server/session/session.h"
 #include "transaction/apply/value_reclaimer.h"
 #include "transaction/database.h"
@@ -77,6 +78,45 @@ class SampleWriter {
 // The positions are read at different times, so `start_lsn` can exceed `end_lsn`.
 int64_t compute_distance(Lsn start_lsn, Lsn end_lsn) {
   return static_cast<int64_t>(end_lsn - std::min(start_lsn, end_lsn));
+}
+
+void collect_commit_metrics(const CommitTimes& commits, const SampleWriter& writer) {
+  writer.add_histogram("walshift_commit_duration_seconds", commits.get_durations(),
+                       "Commits with writes, until they were durable on a quorum and visible.");
+  constexpr auto& kBounds = DurationHistogram::kUpperBounds;
+  const auto phase_seconds = commits.compute_phase_seconds();
+  for (size_t phase = 0; phase < CommitTimes::kPhaseNames.size(); ++phase) {
+    double seconds = 0;
+    for (size_t bucket = 0; bucket < phase_seconds.size(); ++bucket) {
+      seconds += phase_seconds[bucket][phase];
+      writer
+          .extend_labels({{"phase", std::string(CommitTimes::kPhaseNames[phase])},
+                          {"max_duration", bucket < kBounds.size()
+                                               ? fmt::to_string(Seconds(kBounds[bucket]).count())
+                                               : "+Inf"}})
+          .add_counter("walshift_commit_phase_seconds_total", seconds,
+                       "Time in the phase of the commits that took at most max_duration seconds.");
+    }
+  }
+}
+
+void collect_wait_metrics(const WaitSampler& sampler, const SampleWriter& writer) {
+  const WaitSampler::Totals totals = sampler.get_total_seconds();
+  for (size_t class_index = 0; class_index < totals.size(); ++class_index) {
+    for (size_t index = 0; index < runtime::kWaitEventCount; ++index) {
+      if (const auto event = static_cast<runtime::WaitEvent>(index);
+          event != runtime::WaitEvent::kCommit) {
+        const runtime::WaitEventName name = get_wait_event_name(event);
+        writer
+            .extend_labels({{"class", std::string(WaitSampler::kClassNames[class_index])},
+                            {"type", std::string(name.type)},
+                            {"event", std::string(name.event)}})
+            .add_counter(
+                "walshift_wait_seconds_total", totals[class_index][index],
+                "Sampled time of sessions in the wait event, except between transactions.");
+      }
+    }
+  }
 }
 
 void collect_wal_metrics(node::Node& node, const SampleWriter& writer) {
@@ -299,8 +339,8 @@ std::string format_metrics(const ServerContext& server, const runtime::TlsContex
       families, {{"cluster_name", server.configuration.cluster_name},
                  {"node_name", server.configuration.node_name},
                  {"system_identifier", std::to_string(server.configuration.system_identifier)}});
-  writer.add_histogram("walshift_commit_duration_seconds", server.commit_durations,
-                       "Commits with writes, until they were durable on a quorum and visible.");
+  collect_commit_metrics(server.accounting.commits, writer);
+  collect_wait_metrics(server.accounting.waits, writer);
   writer.add_gauge("walshift_sessions", server.sessions.get_session_count(), "Open sessions.");
   writer.add_gauge("walshift_max_connections",
                    settings->values.get_number(Setting::kMaxConnections),

@@ -305,6 +305,7 @@ class WalSender final : private decoding::MessageSink {
     const Duration interval =
         std::min(kSendIntervalPerStream * stream_count.load(), kMaxSendInterval);
     bool has_waited = false;
+    const runtime::WaitScope scope(runtime::WaitEvent::kNewWal);
     // At a lower rate of commits, the timer would only add a wakeup.
     if (now - std::exchange(last_wait_time_, now) < 2 * interval) {
       // All streams use the same instants, so that one timer expiry serves them all.

@@ -107,6 +107,7 @@ void DemotionPolicy::wait_for_release(SessionStatus& status) {
       return;
     }
     status.is_admitted = false;
+    const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);
     release_count_.wait_for(release_count + 1, kNoDeadline, runtime::Interrupts::kFatalOnly);
     status.is_admitted = true;
   }

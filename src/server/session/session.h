@@ -4,7 +4,6 @@
 #include <string>
 #include <vector>
 
-#include "common/duration_histogram.h"
 #include "protocol/connection.h"
 #include "protocol/scram.h"
 #include "server/session/request_memory.h"
@@ -29,6 +28,7 @@ namespace walshift::server {
 class DeferredAdvances;
 class RelayService;
 class SubscriptionService;
+struct TimeAccounting;
 
 // What all sessions of a node share. It outlives them.
 struct ServerContext {
@@ -37,7 +37,7 @@ struct ServerContext {
   sql::Engine& engine;
   SessionRegistry& sessions;
   SettingService& settings;
-  DurationHistogram& commit_durations;
+  TimeAccounting& accounting;
   RelayService& relay;
   SubscriptionService& subscriptions;
 };

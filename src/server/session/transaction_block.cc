@@ -4,6 +4,7 @@
 
 #include "common/activity_counters.h"
 #include "node/node.h"
+#include "server/accounting/time_accounting.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/executor/foreign_keys.h"
@@ -187,8 +188,9 @@ void TransactionBlock::commit() {
   session_.get_status().is_committing.store(true, std::memory_order_relaxed);
   session_.get_status().task->set_urgent(false);
   const TimePoint start_time = get_monotonic_time();
-  if (transaction_->commit() != kInvalidLsn) {
-    session_.get_server().commit_durations.record_duration(get_monotonic_time() - start_time);
+  if (const Lsn end_lsn = transaction_->commit(); end_lsn != kInvalidLsn) {
+    session_.get_server().accounting.commits.record_commit(session_.get_node(), end_lsn, start_time,
+                                                           transaction_->get_append_time());
     if (relay != nullptr) {
       relay->confirm_commit();
     }

@@ -1,4 +1,5 @@
 #include "node/node.h"
+#include "server/accounting/wait_sampler.h"
 #include "server/session/session.h"
 #include "server/system/administration.h"
 #include "sql/system/relation_builder.h"
@@ -66,7 +67,10 @@ void add_activity_row(const SessionStatus& status, const sql::Authorizer& author
   if (!authorizer.has_privileges_of(status.user_oid)) {
     return;
   }
-  const bool is_waiting = status.is_waiting_for_lock;
+  const runtime::WaitEvent event =
+      get_wait_event(status, get_session(rows.get_session()).get_node());
+  const runtime::WaitEventName event_name = get_wait_event_name(event);
+  const bool is_waiting = event != runtime::WaitEvent::kCpu;
   const WallTime transaction_time = status.transaction_start_time;
   const WallTime statement_time = status.statement_start_time;
   rows.update_last_row({{"client_addr", status.client_address.host},
@@ -76,8 +80,8 @@ void add_activity_row(const SessionStatus& status, const sql::Authorizer& author
                         {"query_start", make_nullable(statement_time != 0, statement_time)},
                         {"state_change", std::max({status.start_time, statement_time,
                                                    status.statement_end_time.load()})},
-                        {"wait_event_type", make_nullable(is_waiting, "Lock")},
-                        {"wait_event", make_nullable(is_waiting, "object")},
+                        {"wait_event_type", make_nullable(is_waiting, event_name.type)},
+                        {"wait_event", make_nullable(is_waiting, event_name.event)},
                         {"state", kStateNames[static_cast<size_t>(status.state.load())]},
                         {"query", status.query},
                         {"backend_type", status.is_replication ? "walsender" : "client backend"}});

@@ -458,6 +458,8 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
   };
   // The lock is contended, so others will queue behind this task until its transaction ends.
   runtime::Task::get_current().set_urgent(true);
+  const runtime::WaitScope scope(options.value_buffer != nullptr ? runtime::WaitEvent::kRowLock
+                                                                 : runtime::WaitEvent::kObjectLock);
   try {
     if (options.is_intermittent) {
       wait_intermittently(request, options.deadline);
