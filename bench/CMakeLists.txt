@@ -1,8 +1,12 @@
 add_executable(ceiling_server ceiling_server.cc)
 target_link_libraries(ceiling_server PRIVATE protocol)
 target_precompile_headers(ceiling_server REUSE_FROM common)
-set_target_properties(ceiling_server PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
-add_executable(load_generator load_generator.cc)
-target_link_libraries(load_generator PRIVATE PostgreSQL::PostgreSQL Threads::Threads)
-set_target_properties(load_generator PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+add_executable(load_generator clients/load_generator.cc clients/scripts.cc clients/session.cc)
+target_link_libraries(load_generator PRIVATE library::fmt PostgreSQL::PostgreSQL Threads::Threads)
+
+add_executable(stream_consumer clients/stream_consumer.cc)
+target_link_libraries(stream_consumer PRIVATE library::fmt library::xxhash PostgreSQL::PostgreSQL)
+
+set_target_properties(ceiling_server load_generator stream_consumer
+                      PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

@@ -5,6 +5,7 @@ import statistics
 import tempfile
 import timeit
 from collections.abc import Callable
+from pathlib import Path
 
 from harness.server import Server
 
@@ -16,9 +17,9 @@ def measure_median_ms(action: Callable[[], object]) -> float:
     return 1000 * statistics.median(timeit.repeat(action, repeat=SAMPLE_COUNT, number=1))
 
 
-def measure_fdatasync_ms() -> float:
-    """Overwrites one page in the temporary directory, which holds the local clusters."""
-    with tempfile.TemporaryFile() as file:
+def measure_fdatasync_ms(directory: Path | None = None) -> float:
+    """Overwrites one page. The default is the temporary directory, which has local clusters."""
+    with tempfile.TemporaryFile(dir=directory) as file:
         def write_page() -> None:
             os.pwrite(file.fileno(), bytes(PAGE_SIZE), 0)
             os.fdatasync(file)
@@ -32,7 +33,10 @@ def describe_machine() -> str:
             f"fdatasync {measure_fdatasync_ms():.2f} ms")
 
 
-def describe_round_trip(server: Server) -> str:
+def measure_round_trip_ms(server: Server) -> float:
     with server.connect() as connection:
-        duration_ms = measure_median_ms(lambda: connection.pgconn.exec_(b"SELECT 1"))
-    return f"round trip {duration_ms:.2f} ms"
+        return measure_median_ms(lambda: connection.pgconn.exec_(b"SELECT 1"))
+
+
+def describe_round_trip(server: Server) -> str:
+    return f"round trip {measure_round_trip_ms(server):.2f} ms"

@@ -30,15 +30,21 @@ METRICS = {"cpu_seconds": "process_cpu_seconds_total",
            "compactions": "walshift_compactions_total"}
 
 
-@contextlib.contextmanager
-def record_resources(urls: Sequence[str], ca_file: Path | None, token_file: Path | None,
-                     path: Path) -> Iterator[None]:
-    """Writes a CSV row for each node every second. The first of `urls` is the primary's."""
+def create_metrics_opener(ca_file: Path | None,
+                          token_file: Path | None) -> urllib.request.OpenerDirector:
     context = ssl.create_default_context(cafile=ca_file)
     context.check_hostname = ca_file is None  # A cluster's own certificate names no host.
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}),
                                          urllib.request.HTTPSHandler(context=context))
     opener.addheaders += make_token_headers(token_file).items()
+    return opener
+
+
+@contextlib.contextmanager
+def record_resources(urls: Sequence[str], ca_file: Path | None, token_file: Path | None,
+                     path: Path) -> Iterator[None]:
+    """Writes a CSV row for each node every second. The first of `urls` is the primary's."""
+    opener = create_metrics_opener(ca_file, token_file)
     stop_event = threading.Event()
 
     def fetch_metrics(url: str) -> dict[str, float]:

@@ -21,7 +21,8 @@ SQL_DIRECTORY = Path(__file__).resolve().parent.parent / "bench/sql"
 ORDER, SCAN, HOLD, RELEASE = "place_order", "scan_parcel", "hold_parcel", "release_parcel"
 UNIFORM_SCAN = "scan_uniform_parcel"
 UNIFORM_ORDER, ONE_ITEM_ORDER = "place_uniform_order", "place_one_item_order"
-SCRIPTS = [ORDER, SCAN, HOLD, RELEASE, UNIFORM_SCAN, UNIFORM_ORDER, ONE_ITEM_ORDER]
+CHECKOUT = "checkout"  # Only load_generator runs it.
+SCRIPTS = [ORDER, SCAN, HOLD, RELEASE, UNIFORM_SCAN, UNIFORM_ORDER, ONE_ITEM_ORDER, CHECKOUT]
 MIX_WEIGHTS = {ORDER: 30, SCAN: 60, HOLD: 5, RELEASE: 5}
 SCAN_WEIGHTS = {SCAN: 1}
 UNIFORM_SKU_WEIGHTS = {UNIFORM_ORDER if name == ORDER else name: weight

@@ -8,11 +8,12 @@ from pathlib import Path
 import numpy as np
 
 from bench.drill.faults import Event
-from bench.drill.load import ATTEMPT, COMMITTED, WRONG_RESULT, convert_attempts
+from bench.drill.load import ATTEMPT, COMMITTED, WRONG_RESULT, convert_attempts, split_lines
 from harness.checker.arrays import require_all, select_script
 from harness.checker.history import Records
 from harness.checker.streams import check_streams
-from harness.checker.tables import TableArrays, check_final_tables, fetch_relations
+from harness.checker.tables import (TableArrays, check_final_tables, fetch_relations,
+                                    get_orders_of_lines)
 from harness.cluster import Cluster
 from harness.consumer import Stream
 from harness.system import create_directory
@@ -50,11 +51,12 @@ def read_recordings(parent_directory: Path) -> Recording:
 
 def check_responses(attempts: Records, tables: TableArrays) -> None:
     require_all(attempts["outcome"] != WRONG_RESULT, attempts, "a command tag was wrong")
-    orders = select_script(attempts.compress(attempts["outcome"] == COMMITTED), ORDER)
-    keys = tables["orders"]["key"]
-    indexes = keys.searchsorted(orders["order_id"]).clip(max=len(keys) - 1)
+    orders, line_indexes = split_lines(
+        select_script(attempts.compress(attempts["outcome"] == COMMITTED), ORDER))
+    keys = tables["order_lines"]["key"]
+    indexes = (keys.searchsorted(orders["order_id"]) + line_indexes).clip(max=len(keys) - 1)
     require_all((keys[indexes] == orders["order_id"])
-                & (tables["orders"]["customer_id"][indexes] == orders["value"])
+                & (get_orders_of_lines(tables)["customer_id"][indexes] == orders["value"])
                 & (tables["order_lines"]["sku"][indexes] == orders["key"]),
                 orders, "an order is not stored under the order_id that was returned")
 

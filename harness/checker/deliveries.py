@@ -13,42 +13,48 @@ from harness.checker import Violation
 from harness.checker.arrays import Chunk
 from harness.checker.history import Records
 from harness.checker.parsers import Transaction, parse_pgoutput, parse_test_decoding
-from harness.checker.rows import get_marker, interpret_changes
+from harness.checker.rows import get_marker, interpret_changes, interpret_order
 from harness.consumer import Stream
-from harness.workload import ORDER, SCRIPTS
+from harness.workload import SCRIPTS
 
 # By plugin, the end of a transaction that another one follows.
 TRANSACTION_ENDS = {"pgoutput": re.compile(rb"\nC\0.{24}\n(?=B.{20}\n)", re.DOTALL),
                     "test_decoding": re.compile(rb"\nCOMMIT \d+\n(?=BEGIN )")}
-# A streamed transaction. "content" covers all its changes, and "digest" a marker, a scan's row or
-# an order's two inserted rows. "end_lsn" is 0 if the plugin sends none.
+# A streamed transaction, or a line of a streamed order. "content" covers all changes, and "digest"
+# a marker, a scan's row, or an order's row and the line's. "end_lsn" is 0 if the plugin sends none.
 DELIVERY = np.dtype([("script", "u1"), ("key", "i4"), ("increment", "i4"), ("value", "i4"),
-                     ("counter", "i8"), ("now", "f8"), ("order_id", "i8"), ("digest", "i8"),
-                     ("xid", "u4"), ("end_lsn", "i8"), ("content", "i8")])
+                     ("counter", "i8"), ("now", "f8"), ("order_id", "i8"), ("line_index", "u1"),
+                     ("digest", "i8"), ("xid", "u4"), ("end_lsn", "i8"), ("content", "i8")])
 MARKER_SCRIPT = 255
+# Transactions that change only these are skipped.
+UNCHECKED_TABLES = {"imports", "products", "checkouts", "checkout_items"}
 
 
-def describe_changes(transaction: Transaction) -> tuple[float, ...]:
-    """Returns the fields of DELIVERY up to "digest"."""
+def describe_changes(transaction: Transaction) -> list[tuple[float, ...]]:
+    """Returns the fields of DELIVERY up to "digest", once for each line of an order."""
     changes = transaction.changes
     if marker := get_marker(changes):
-        return MARKER_SCRIPT, 0, 0, 0, 0, math.nan, 0, hash(marker)
+        return [(MARKER_SCRIPT, 0, 0, 0, 0, math.nan, 0, 0, hash(marker))]
+    table, operation, row = changes[0]
     try:
-        (script, *values), counter, now = interpret_changes(changes)
-        order_id, digest = 0, hash(changes[0][2])
-        if script == ORDER:
-            order_id, digest = int(changes[0][2][0]), digest ^ hash(changes[1][2])
+        if (table, operation) == ("orders", "I"):
+            return [(SCRIPTS.index(script), *values, counter, now, int(row[0]), index,
+                     hash(row) ^ hash(changes[1 + index][2]))
+                    for index, ((script, *values), counter, now)
+                    in enumerate(interpret_order(changes))]
+        (script, *values), counter, time = interpret_changes(changes)
     except (Violation, ValueError, IndexError) as error:
         raise Violation(f"{transaction}: {error}") from error
-    return (SCRIPTS.index(script), *values, counter, math.nan if now is None else now, order_id,
-            digest)
+    return [(SCRIPTS.index(script), *values, counter, math.nan if time is None else time, 0, 0,
+             hash(row))]
 
 
 def convert_transactions(transactions: Iterable[Transaction]) -> Records:
     return np.array([
-        (*describe_changes(transaction), transaction.xid, transaction.end_lsn or 0,
-         hash(transaction.changes)) for transaction in transactions if transaction.changes
-    ], DELIVERY)
+        (*fields, transaction.xid, transaction.end_lsn or 0, hash(transaction.changes))
+        for transaction in transactions
+        if any(table not in UNCHECKED_TABLES for table, _, _ in transaction.changes)
+        for fields in describe_changes(transaction)], DELIVERY)
 
 
 def parse_transactions(plugin: str, data: bytes,

@@ -27,6 +27,7 @@ UNACKNOWLEDGED = math.inf
 
 # (ORDER, sku, quantity, customer_id), (SCAN, parcel_id, 1, depot_id) or (HOLD or RELEASE,
 # parcel_id, 1, 0): the script, the key of the row it updates, its increment and its other value.
+# Each line of a basket counts as an order, with the times of the basket.
 Signature = tuple[str, int, int, int]
 
 # The same as array elements, with an index into SCRIPTS.

@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import itertools
 from collections.abc import Sequence
 from datetime import datetime
 
@@ -11,6 +12,8 @@ from harness.checker.parsers import Change, TextRow
 from harness.workload import HOLD, ORDER, RELEASE, SCAN
 
 ADDRESS = "Unit 14, 220 Harbour Ring Road, North Freight Terminal, 40112"
+LINE_COUNTS = 1, 3  # Of an order and of a basket.
+NOT_WHOLE_MESSAGE = "the changes are not one whole transaction of the workload"
 
 
 @functools.lru_cache(maxsize=1 << 18)
@@ -29,7 +32,9 @@ def check_constant_columns(table: str, row: TextRow) -> None:
             return
         case "orders", (_, _, "placed", address, _) if address == ADDRESS:
             return
-        case ("order_lines", (_, "1", _, _)) | ("delivery_holds", (_, "recipient unavailable", _)):
+        case "order_lines", (_, "1" | "2" | "3", _, _):
+            return
+        case "delivery_holds", (_, "recipient unavailable", _):
             return
     raise Violation(f"wrong value in {table} row {row}")
 
@@ -41,22 +46,44 @@ def get_marker(changes: Sequence[Change]) -> str | None:
     return None
 
 
+def interpret_order(changes: Sequence[Change]) -> list[tuple[Signature, int, float]]:
+    """Like interpret_changes, for each line. Reservations of one row may arrive as one update."""
+    order_id, customer_id, _, _, timestamp = changes[0][2]
+    lines = [row for table, operation, row in changes if (table, operation) == ("order_lines", "I")]
+    updates = changes[1 + len(lines):]
+    if len(lines) not in LINE_COUNTS or any(change[:2] != ("inventory", "U") for change in updates):
+        raise Violation(NOT_WHOLE_MESSAGE)
+    counters: dict[str, list[int]] = {}
+    for table, _, row in updates:
+        check_constant_columns(table, row)
+        counters.setdefault(row[0], []).append(int(row[3]))
+    if (set(counters) != {line[2] for line in lines} or any(
+            line[:2] != (order_id, str(number)) for number, line in enumerate(lines, 1))):
+        raise Violation(NOT_WHOLE_MESSAGE)
+    for sku, values in counters.items():
+        quantities = [int(line[3]) for line in lines if line[2] == sku]
+        counters[sku] = list(itertools.accumulate(quantities,
+                                                  initial=values[-1] - sum(quantities)))[1:]
+        if len(values) > 1 and values != counters[sku]:
+            raise Violation(NOT_WHOLE_MESSAGE)
+    seconds = datetime.fromisoformat(timestamp).timestamp()
+    return [((ORDER, int(sku), int(quantity), int(customer_id)), counters[sku].pop(0), seconds)
+            for _, _, sku, quantity in lines]
+
+
 def interpret_changes(changes: Sequence[Change]) -> tuple[Signature, int, float | None]:
     """Returns a transaction's signature, the new value of its counter and its now(), if any."""
     timestamp = ""
     match changes:
         case [("parcels", "U", (key, depot_id, counter, _, timestamp))]:
             signature = SCAN, int(key), 1, int(depot_id)
-        case [("orders", "I", (order_id, _, _, _, timestamp) as order), ("order_lines", "I", line),
-              ("inventory", "U", (sku, _, _, counter))] if order_id == line[0] and line[2] == sku:
-            signature = ORDER, int(sku), int(line[3]), int(order[1])
         case [("delivery_holds", operation, (key, _, counter))] if (
                 operation == ("I" if counter == "1" else "U")):
             signature = HOLD, int(key), 1, 0
         case [("delivery_holds", "D", (key,))]:
             return (RELEASE, int(key), 1, 0), 0, None
         case _:
-            raise Violation("the changes are not one whole transaction of the workload")
+            raise Violation(NOT_WHOLE_MESSAGE)
     table, _, row = changes[-1]
     check_constant_columns(table, row)
     seconds = datetime.fromisoformat(timestamp).timestamp() if timestamp else None

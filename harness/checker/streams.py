@@ -15,7 +15,7 @@ from harness.checker.deliveries import (MARKER_SCRIPT, TRANSACTION_ENDS, join_co
                                         merge_identical_streams, parse_deliveries)
 from harness.checker.history import SKU_COUNT, Interval, Records
 from harness.checker.holds import compute_hold_bounds, find_certain_effects
-from harness.checker.tables import TableArrays
+from harness.checker.tables import TableArrays, get_orders_of_lines
 from harness.consumer import Stream
 from harness.workload import HOLD, ORDER, RELEASE, SCAN, SCRIPTS
 
@@ -109,10 +109,10 @@ class StreamChecker:
         self._start_times = requests["start"].copy()
         self._latest_end_times = np.maximum.accumulate(requests["end"])
         self._parcels = tables["parcels"]
-        self._order_ids = tables["orders"]["key"].copy()
+        self._order_ids = tables["order_lines"]["key"].copy()
         # The last element stands for an order_id above all stored ones.
         self._order_digests = np.append(
-            tables["orders"]["digest"] ^ tables["order_lines"]["digest"], 0)
+            get_orders_of_lines(tables)["digest"] ^ tables["order_lines"]["digest"], 0)
         # The sum of the increments of the requests before `_first_index`, by counter index.
         self._totals = np.zeros((max(len(self._parcels), SKU_COUNT) + 1) * len(SCRIPTS), np.int64)
         self._first_index = 0
@@ -160,7 +160,8 @@ class StreamChecker:
 
     def _check_stored_rows(self, deliveries: Records) -> None:
         orders, scans = select_script(deliveries, ORDER), select_script(deliveries, SCAN)
-        digests = self._order_digests[self._order_ids.searchsorted(orders["order_id"])]
+        digests = self._order_digests.take(
+            self._order_ids.searchsorted(orders["order_id"]) + orders["line_index"], mode="clip")
         require_all(digests == orders["digest"], orders, "an order differs from its stored rows")
         stored = self._parcels.take(scans["key"] - 1)
         require_all((scans["counter"] < stored["counter"]) | (scans["digest"] == stored["digest"]),
@@ -178,10 +179,11 @@ def check_deliveries(streams: Iterable[tuple[Stream, Iterable[Records]]], reques
             is_marker = deliveries["script"] == MARKER_SCRIPT
             check_markers(stream, deliveries["digest"][is_marker].tolist())
             checker.check_stream(stream, deliveries.compress(~is_marker))
-            commit_order.add_stream(stream, deliveries)
+            is_first = deliveries["line_index"] == 0
+            commit_order.add_stream(stream, deliveries.compress(is_first))
         except Violation as error:
             raise Violation(f"slot {stream.slot_name}: {error}") from None
-        transaction_count += np.count_nonzero(~is_marker)
+        transaction_count += np.count_nonzero(is_first & ~is_marker)
     commit_order.check_agreement()
     return transaction_count
 

@@ -16,7 +16,7 @@ from harness.checker.arrays import (Array, Chunk, classify_requests, find_maximu
                                     select_script, split_file, sum_by_key)
 from harness.checker.history import SKU_COUNT, Interval, Records
 from harness.checker.holds import compute_hold_bounds
-from harness.checker.rows import check_constant_columns
+from harness.checker.rows import LINE_COUNTS, check_constant_columns
 from harness.server import Server
 from harness.system import CommandError
 from harness.workload import ORDER, SCAN, SCRIPTS, run_psql
@@ -26,7 +26,7 @@ COLUMNS = {"inventory": {"key": 0, "counter": 3},
            "parcels": {"key": 0, "depot_id": 1, "counter": 2},
            "delivery_holds": {"key": 0, "counter": 2},
            "orders": {"key": 0, "customer_id": 1},
-           "order_lines": {"key": 0, "sku": 2, "quantity": 3}}
+           "order_lines": {"key": 0, "line_number": 1, "sku": 2, "quantity": 3}}
 DEPOT_COUNT = 400
 AFTER_ALL_REQUESTS = sys.float_info.max, sys.float_info.max
 
@@ -99,18 +99,33 @@ def read_dump(directory: Path) -> TableArrays:
         for table in COLUMNS:
             chunks = split_file(directory / table, re.compile(b"\n"))
             rows = np.concatenate(list(pool.map(parse_rows, chunks)))
-            tables[table] = rows.take(rows["key"].argsort(kind="stable"))
+            fields = ["line_number", "key"] if table == "order_lines" else ["key"]
+            tables[table] = rows.take(np.lexsort([rows[field] for field in fields]))
     return tables
 
 
 def check_keys(tables: TableArrays, parcel_count: int) -> None:
     for table, rows in tables.items():
-        require_all(np.diff(rows["key"], prepend=0) > 0, rows, f"{table} has a duplicate key")
+        is_unique = np.diff(rows["key"], prepend=0) > 0
+        if table == "order_lines":
+            is_unique |= np.diff(rows["line_number"], prepend=0) > 0
+        require_all(is_unique, rows, f"{table} has a duplicate key")
     for table, row_count in ("inventory", SKU_COUNT), ("parcels", parcel_count):
         if not np.array_equal(tables[table]["key"], np.arange(1, row_count + 1)):
             raise Violation(f"the keys of {table} are not 1 to {row_count}")
-    if not np.array_equal(tables["orders"]["key"], tables["order_lines"]["key"]):
+    lines = tables["order_lines"]
+    order_ids, line_counts = np.unique(lines["key"], return_counts=True)
+    if not np.array_equal(tables["orders"]["key"], order_ids):
         raise Violation("an order is in only one of orders and order_lines")
+    require_all(np.isin(line_counts, LINE_COUNTS)
+                & (lines["line_number"][line_counts.cumsum() - 1] == line_counts),
+                tables["orders"], "an order lacks one of its lines")
+
+
+def get_orders_of_lines(tables: TableArrays) -> Records:
+    """Returns the row of orders for each row of order_lines."""
+    orders = tables["orders"]
+    return orders.take(orders["key"].searchsorted(tables["order_lines"]["key"]))
 
 
 def check_orders(tables: TableArrays, requests: Records, interval: Interval) -> None:
@@ -118,7 +133,7 @@ def check_orders(tables: TableArrays, requests: Records, interval: Interval) -> 
     is_certain, is_possible = classify_requests(requests, interval)
     sent = get_signatures(requests)
     stored = pack_signatures(SCRIPTS.index(ORDER), lines["sku"], lines["quantity"],
-                             tables["orders"]["customer_id"])
+                             get_orders_of_lines(tables)["customer_id"])
     require_all(find_members(sent[is_certain], np.sort(stored)), requests.compress(is_certain),
                 "an acknowledged order is lost")
     require_all(find_members(stored, np.sort(sent[is_possible])), lines,

@@ -27,6 +27,7 @@ struct ThreadGroup {
 
 void run_in_group(ThreadGroup* group, std::function<void()> function) {
   const auto outcome = std::make_shared<std::optional<std::exception_ptr>>();
+  const WaitScope scope(WaitEvent::kIoPool);
   UniqueLock lock(group->mutex);
   group->ended.wait_until(lock, [&]() REQUIRES(group->mutex) {
     return group->running_count < group->max_running_count;

@@ -34,6 +34,7 @@ void run_interruptible(const std::function<void()>& function) {
     is_done = true;
     ended.notify_all();
   });
+  const WaitScope scope(WaitEvent::kIoPool);
   UniqueLock lock(mutex);
   try {
     ended.wait_until(lock, [&] { return is_done; });

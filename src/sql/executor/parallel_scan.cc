@@ -87,6 +87,7 @@ void ParallelScan::run_workers(ScanPtr scan) {
   const absl::Cleanup worker_stop = [this] { stop_workers(); };
   submit_scan(std::move(scan));
   UniqueLock lock(mutex_);
+  const runtime::WaitScope scope(runtime::WaitEvent::kIoPool);
   worker_exit_.wait_until(lock, [this]() REQUIRES(mutex_) {
     return error_ || std::ranges::all_of(workers_, &Worker::is_finished);
   });
