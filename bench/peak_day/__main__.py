@@ -38,9 +38,9 @@ from harness.server import Server
 from harness.system import CommandError, create_directory
 from harness.workload import CHECKOUT, SQL_DIRECTORY, run_psql
 
-# On separate machines, how long before --start-time the ceiling's run and the logins begin.
-CEILING_LEAD_SECONDS, CONNECTION_LEAD_SECONDS = 32, 20
 CEILING_SECONDS = 8
+# On separate machines, how long before the logins the ceiling's run begins.
+CEILING_LEAD_SECONDS = 12
 
 
 def load_tables(cluster: Cluster, options: argparse.Namespace) -> None:
@@ -144,18 +144,22 @@ def run_clients(options: argparse.Namespace) -> None:
     cluster = FleetCluster(options.binary, options.data_directory)
     directory = options.output_directory
     directory.mkdir(parents=True)
-    if read_clock() > options.start_time - CEILING_LEAD_SECONDS:
-        raise CommandError(f"--start-time must be over {CEILING_LEAD_SECONDS} s from now")
-    sleep_until(options.start_time - CEILING_LEAD_SECONDS)
+    login_time = options.start_time - options.warmup
+    if read_clock() > login_time - CEILING_LEAD_SECONDS:
+        raise CommandError(f"--start-time must be over {options.warmup + CEILING_LEAD_SECONDS} s "
+                           "from now")
+    sleep_until(login_time - CEILING_LEAD_SECONDS)
     # Without a gateway's batching, the packets of all clients would saturate a single host.
     host = get_client_address(cluster.nodes[options.index % len(cluster.nodes)]).rpartition(":")[0]
     record_ceiling(Server("ceiling", f"host={host} port={options.ceiling_port}"), options,
                    CEILING_SECONDS, directory)
-    sleep_until(options.start_time - CONNECTION_LEAD_SECONDS)
+    sleep_until(login_time)
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as executor:
         clients = Clients(cluster, options, directory, stack)
         if read_clock() > options.start_time:
-            raise CommandError(f"the sessions connected after --start-time {options.start_time}")
+            raise CommandError(f"the logins took {read_clock() - login_time:.0f} s, which exceeds "
+                               f"--warmup {options.warmup}")
+        print_progress(f"Connected in {read_clock() - login_time:.1f} s")
         phases = create_phases(options.start_time, options.phases, options.phase_seconds)
         sampling = executor.submit(record_samples, phases, [], clients.pids, directory,
                                    f"client {options.index}")
@@ -206,9 +210,10 @@ def parse_options() -> argparse.Namespace:
                          "that for switches, and twice for consumers")
     for command in monitor, clients:
         command.add_argument("--start-time", type=int, required=True, metavar="SECONDS",
-                             help="the Unix time of the first phase, at least 45 s from now")
+                             help="the Unix time of the first phase, a minute from now")
         add_count_option(command, "--ceiling-port", 5999, "the port of each ceiling_server")
     add_count_option(run, "--warmup", 5, "seconds of load before the first phase", 0)
+    add_count_option(clients, "--warmup", 30, "seconds of logins and load before the first phase")
     run.add_argument("--set", action="append", default=[], metavar="NAME=VALUE",
                      help="a setting of the nodes")
     prepare.add_argument("--replace", action="store_true", help="drop an earlier run's tables")

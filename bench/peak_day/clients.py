@@ -108,19 +108,18 @@ class Clients:
             "index": options.index, "count": options.count, "figures": self._figures,
             "consumers": results, "clock_offsets": self._clock_offsets}))
 
-    def _connect_renewed_sessions(self) -> LoadGenerator:
-        """Their key derivations must not take this machine's cores from the load generator."""
+    def _connect_renewed_sessions(self, *launcher: str) -> LoadGenerator:
         directory = self._directory / "logins"
         directory.mkdir(exist_ok=True)
         return self._stack.enter_context(start_load(
             self._options.binary, self._server,
-            PoolOptions(1, 0, 0, idle_session_count=self._login_count), directory,
-            launcher=["chrt", "--idle", "0"]))
+            PoolOptions(1, 0, 0, idle_session_count=self._login_count), directory, launcher))
 
     def _run_phase(self, phase: Phase) -> Figures:
         if phase.name == "logins":
             self._renewed_sessions.finish_attempts()
-            self._renewed_sessions = self._connect_renewed_sessions()
+            # The key derivations must not take this machine's cores from the load generator.
+            self._renewed_sessions = self._connect_renewed_sessions("chrt", "--idle", "0")
             return {"logins, s": read_clock() - phase.start_time}
         if self._options.index != 0:
             return {}

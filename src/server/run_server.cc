@@ -15,6 +15,7 @@
 #include "runtime/crash_report.h"
 #include "runtime/signals.h"
 #include "runtime/worker.h"
+#include "server/accounting/statement_views.h"
 #include "server/accounting/time_accounting.h"
 #include "server/client_listener.h"
 #include "server/cluster_creation.h"
@@ -148,6 +149,7 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   register_administration_functions(engine.get_functions());
   register_statistics_views(engine.get_virtual_tables(), engine.get_functions());
   register_lock_views(engine);
+  register_statement_views(engine);
   register_cursor_view(engine);
   register_logical_replication(engine);
   register_membership_functions(engine);

@@ -107,6 +107,7 @@ std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string
 }
 
 void Database::publish(Lsn lsn) {
+  runtime::pause_at_injection_point("replay_before_publication");
   if (applier_->write_batch(lsn)) {
     replace_snapshot(lsn);
     get_state_as_applier().get_key_update_log().discard_updates(lsn);

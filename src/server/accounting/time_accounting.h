@@ -1,6 +1,7 @@
 #pragma once
 
 #include "server/accounting/commit_times.h"
+#include "server/accounting/statement_statistics.h"
 #include "server/accounting/wait_sampler.h"
 
 namespace walshift::server {
@@ -9,6 +10,7 @@ namespace walshift::server {
 struct TimeAccounting {
   CommitTimes commits;
   WaitSampler waits;
+  StatementStatistics statements;
 };
 
 }  // namespace walshift::server

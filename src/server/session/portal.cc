@@ -2,9 +2,13 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <charconv>
+
+#include "server/accounting/time_accounting.h"
 #include "server/session/session.h"
 #include "sql/access/privileges.h"
 #include "sql/executor/stored_cursor.h"
+#include "sql/parser/query_normalization.h"
 #include "transaction/database.h"
 #include "types/text.h"
 
@@ -187,6 +191,20 @@ bool PreparedStatement::is_transaction_control() const {
 bool PreparedStatement::is_unchained_commit() const {
   return is_transaction_control() && (*root_)["kind"].get_string() == "TRANS_STMT_COMMIT" &&
          !(*root_)["chain"].get_boolean();
+}
+
+int64_t PreparedStatement::get_query_id() {
+  if (!plan_ && utility_query_id_ == 0) {
+    utility_query_id_ = sql::compute_query_id(get_text());
+  }
+  return plan_ ? plan_->get_query_id() : utility_query_id_;
+}
+
+std::string_view PreparedStatement::get_original_text() const {
+  constexpr size_t kMaxCharacterSize = 4;
+  const bool is_complete =
+      text_prefix_.size() + kMaxCharacterSize <= Session::kMaxPublishedQuerySize;
+  return plan_ && !text_prefix_.empty() && is_complete ? text_prefix_ : get_text();
 }
 
 std::string_view PreparedStatement::get_public_text() const {
@@ -445,6 +463,7 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
     });
     if (++row_count == max_row_count) {
       detect_end(session);
+      record_execution(session, row_count, is_resumed);
       return std::nullopt;
     }
   }
@@ -456,6 +475,9 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
     // The tag counts only the rows of the last Execute message.
     tag.replace(separator + 1, std::string::npos, std::to_string(row_count));
   }
+  // A tag ends with the number of rows that were written, copied or fetched, if there is one.
+  std::from_chars(tag.data() + (tag.rfind(' ') + 1), tag.data() + tag.size(), row_count);
+  record_execution(session, row_count, is_resumed);
   if (memory.has_grants() && statement_->get_plan()) [[unlikely]] {
     session.get_transaction().end_large_statement();
   }
@@ -466,6 +488,15 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
     release_statement();
   }
   return tag;
+}
+
+void Portal::record_execution(Session& session, uint64_t row_count, bool is_resumed) {
+  if (const std::string_view text = statement_->get_original_text(); !text.empty()) {
+    session.get_server().accounting.statements.record_execution(
+        {session.get_role_oid(), statement_->get_query_id()}, text,
+        {std::max<int64_t>(get_wall_time() - session.get_statement_start_time(), 0), row_count,
+         is_resumed});
+  }
 }
 
 void Portal::release_statement() {

@@ -63,6 +63,9 @@ class PreparedStatement {
   std::string_view get_text() const {
     return (plan_ ? plan_->get_statement() : utility_statement_).text;
   }
+  int64_t get_query_id();
+  // Like get_text, but prefers the client's text to its template if all of that is known.
+  std::string_view get_original_text() const;
   // Returns the text for pg_stat_activity, which omits anything that can be a password.
   std::string_view get_public_text() const;
   const std::vector<types::Type>& get_parameter_types() const;
@@ -121,6 +124,7 @@ class PreparedStatement {
   const Utility* utility_ = nullptr;
   sql::Statement utility_statement_;
   size_t utility_size_ = 0;
+  int64_t utility_query_id_ = 0;                      // 0 until it is needed.
   std::shared_ptr<PreparedStatement> utility_query_;  // For Utility::execute_with_query.
   std::vector<types::Type> utility_parameter_types_;
   std::optional<ResultColumns> utility_columns_;
@@ -200,6 +204,7 @@ class Portal {
  private:
   void run_step(const auto& step);
   void release_statement();
+  void record_execution(Session& session, uint64_t row_count, bool is_resumed);
   std::optional<std::string> send_rows(Session& session, uint64_t max_row_count, bool is_resumed);
 
   PreparedStatementPtr statement_;

@@ -32,6 +32,8 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "pg_snapshot_xmin",
     "pg_stat_get_activity",
     "pg_stat_get_progress_info",
+    "pg_stat_statements",
+    "pg_stat_statements_reset",
     "pg_visible_in_snapshot",
     "sha224",
     "sha384",

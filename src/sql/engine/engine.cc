@@ -13,6 +13,7 @@
 #include "sql/engine/saved_plan.h"
 #include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
+#include "sql/parser/query_normalization.h"
 #include "sql/session_context.h"
 #include "sql/system/system_catalog.h"
 #include "transaction/transaction.h"
@@ -145,6 +146,13 @@ void Plan::set_memory_size(size_t size_without_statement) {
   // The cache has a copy of the text.
   memory_size_ = size_without_statement + 2 * get_statement().text.size() +
                  measure_tree_size(*get_statement().root);
+}
+
+int64_t Plan::get_query_id() const {
+  if (query_id_.load(std::memory_order_relaxed) == 0) {
+    query_id_.store(compute_query_id(get_statement().text), std::memory_order_relaxed);
+  }
+  return query_id_.load(std::memory_order_relaxed);
 }
 
 bool Plan::try_make_resident() const {

@@ -49,6 +49,9 @@ class Plan {
   virtual bool returns_rows() const = 0;
   virtual const std::vector<ResultColumn>& get_result_columns() const = 0;
 
+  // The compute_query_id of the statement's text, computed at the first call.
+  int64_t get_query_id() const;
+
   // An estimate, which includes the statement's text and parse tree.
   size_t get_memory_size() const { return memory_size_; }
 
@@ -66,6 +69,7 @@ class Plan {
 
  private:
   size_t memory_size_ = 0;
+  mutable std::atomic<int64_t> query_id_ = 0;
   mutable std::atomic<bool> is_resident_ = false;
   mutable std::atomic<size_t> large_row_size_ = 0;
 };

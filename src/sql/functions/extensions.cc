@@ -20,6 +20,9 @@ InstalledExtension find_installed_by(const catalog::Catalog& catalog, const auto
 
 std::span<const AvailableExtension> list_available_extensions() {
   static const AvailableExtension kExtensions[] = {
+      // Its views and functions are built in, and work without it.
+      {"pg_stat_statements", "1.12",
+       "track planning and execution statistics of all SQL statements executed"},
       {"pgcrypto",
        "1.4",
        "cryptographic functions",
