@@ -90,10 +90,12 @@ class Clients:
         options = self._options
         slot_indexes = range(options.index, options.consumers, options.count)
         consumer_phases = [phase for phase in phases if phase.has_consumers()]
-        with ThreadPoolExecutor(1) as executor:
+        with ThreadPoolExecutor() as executor:
             following = executor.submit(
                 follow_standbys, self._cluster, consumer_phases, options.consumers, slot_indexes,
                 self._directory) if consumer_phases and slot_indexes else None
+            logins = [executor.submit(self._renew_sessions, phase)
+                      for phase in phases if phase.name == "logins"]
             for phase in phases:
                 sleep_until(phase.start_time)
                 self._figures[phase.name] = figures = self._run_phase(phase)
@@ -101,6 +103,8 @@ class Clients:
                 print_progress(f"Finished the phase {phase.name}. {format_figures(figures)}")
             self._recording.attempts = self._load.finish_attempts()
             streams, results = following.result() if following else ([], {})
+        for future in logins:
+            self._figures["logins"] = future.result()
         self._renewed_sessions.finish_attempts()
         self._recording.streams += streams
         write_recording(self._recording, self._directory)
@@ -115,12 +119,14 @@ class Clients:
             self._options.binary, self._server,
             PoolOptions(1, 0, 0, idle_session_count=self._login_count), directory, launcher))
 
+    def _renew_sessions(self, phase: Phase) -> Figures:
+        sleep_until(phase.start_time)
+        self._renewed_sessions.finish_attempts()
+        # The key derivations must not take this machine's cores from the load generator.
+        self._renewed_sessions = self._connect_renewed_sessions("chrt", "--idle", "0")
+        return {"logins, s": read_clock() - phase.start_time}
+
     def _run_phase(self, phase: Phase) -> Figures:
-        if phase.name == "logins":
-            self._renewed_sessions.finish_attempts()
-            # The key derivations must not take this machine's cores from the load generator.
-            self._renewed_sessions = self._connect_renewed_sessions("chrt", "--idle", "0")
-            return {"logins, s": read_clock() - phase.start_time}
         if self._options.index != 0:
             return {}
         if phase.name == "switches":

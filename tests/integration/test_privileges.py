@@ -49,6 +49,7 @@ PRIVILEGED_STATEMENTS = [statement for _, statement in PRIVILEGED_CASES]
 WALSHIFT_CALLS = {
     "injection_points_attach": "'a', 'count'", "injection_points_detach": "'a'",
     "injection_points_hit_count": "'a'", "pg_sync_replication_slots": "",
+    "pg_stat_statements_reset": "",
     "walshift_add_node": "9, '', ''", "walshift_remove_node": "'missing'",
     "walshift_alter_node": "'missing', 'a'",
     "walshift_set_cluster_setting": "'missing', ''", "walshift_reset_cluster_setting": "'missing'"}
@@ -63,7 +64,7 @@ PUBLIC_VOLATILE_FUNCTIONS = re.compile(r"""
     | walshift_cluster_version | pg_blocking_pids | pg_control_(checkpoint|system)
     | pg_get_sequence_data | pg_sequence_last_value | pg_last_xact_replay_timestamp
     | gen_random_bytes | pg_available_extensions | uuid_generate_\w+
-    | pg_log_standby_snapshot | pg_stat_get_(activity|progress_info)
+    | pg_log_standby_snapshot | pg_stat_get_(activity|progress_info) | pg_stat_statements
     """, re.VERBOSE)
 
 UNSUPPORTED_REPLICATION_COMMANDS = ["BASE_BACKUP", "TIMELINE_HISTORY", "UPLOAD_MANIFEST"]
