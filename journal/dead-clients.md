@@ -65,10 +65,41 @@ build. A socket filter makes the client's kernel silent. On 0.3.0, all five test
 The tester's case, in network namespaces, now takes 19.6 s. A node with 2,000 idle sessions used 0.88% of a core,
 and 0.3.0 used 0.60%, in one run of 20 s each on a loaded machine.
 
+## A FIN behind unread input
+
+An independent test (by a model) killed a loader whose `COPY` or pipeline was waiting for a lock. Its locks were still
+held after 100 s, directly and through a gateway. The FIN waits behind the unsent input, and the client's kernel keeps
+answering keepalives.
+
+| Option | Verdict |
+|---|---|
+| Read ahead until the FIN arrives | Not built. A live client would fill any buffer before it is killed. |
+| Send an urgent byte | Not built. A second one makes the first a part of the stream. |
+| Send a message that changes nothing | **Chosen.** A closed socket answers data with a reset. |
+
+After 8 s without data and with at least 16 KiB unread, the monitor asks the task to send a `ParameterStatus`, which
+the protocol allows at any time. The task does so at its next check of interrupts, because it owns the TLS state and
+knows where a message ends. A replication connection gets no probes.
+
+## Other faults
+
+The same test used a network namespace for each client, with TLS, and ran for 100 s. The clients were idle, sent
+queries, received a large `COPY`, or streamed a slot.
+
+| Fault | Result |
+|---|---|
+| The client's link, address or interface is removed | Released after 11 to 19 s, or 16 to 23 s through a gateway |
+| Random loss of 5%, 10% or 20% in each direction | All stayed connected. |
+| Random loss of 30% in each direction | The `COPY` was ended after 30 s. |
+| An outage of 4, 6 or 9 s | All stayed connected. |
+| An outage of 12 or 15 s | The idle client was ended. |
+| 64 kbit/s, with a queue of 2 or 12 s | All stayed connected. |
+| The node is paused for 70 s | All stayed connected. |
+
 ## Limits
 
 - Before Linux 6.15, a host that dies behind a zero window is detected after two probes, which are up to 120 s apart.
   This follows from the source; no older kernel was available.
-- A killed client's FIN waits behind input that the session has not read. If a blocked session has a full receive
-  buffer, the client's kernel answers until it gives up the socket.
+- A client whose packets arrive, but which receives none, counts as alive until its retransmissions are 16 s apart.
+  That took 47 s for a query, and 50 s for a stream.
 - A network outage of more than 8 s can end an idle session, and one of more than 16 s a busy one.

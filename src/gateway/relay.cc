@@ -131,6 +131,11 @@ bool Relay::run() {
 }
 
 bool Relay::relay_bytes() {
+  const runtime::PeerProbeScope probe_scope([this] {
+    if (!token_.empty() && !filter_.is_inside_message() && client_.get_unsent_size() == 0) {
+      client_.probe_client();
+    }
+  });
   while (true) {
     task_->check_interrupts(runtime::Interrupts::kFatalOnly);
     take_cancel_request();

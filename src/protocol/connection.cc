@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "common/cache_line.h"
+#include "protocol/backend_messages.h"
 
 namespace walshift::protocol {
 namespace {
@@ -300,6 +301,22 @@ std::string& Connection::prepare_output() {
   tls_->encrypt_output(output_, encrypted_output_);
   output_.clear();
   return encrypted_output_;
+}
+
+void Connection::probe_client() {
+  if (is_waiting_for_peer() || sent_size_ != 0 || !encrypted_output_.empty() ||
+      !transport_->needs_peer_probe()) {
+    return;
+  }
+  std::string message;
+  write_parameter_status(message, "server_encoding", "UTF8");
+  if (tls_ != nullptr) {
+    tls_->encrypt_output(std::exchange(message, {}), message);
+  }
+  // The send queue is empty, so only a kernel without memory takes less than the message.
+  if (transport_->try_write(message) != message.size()) {
+    transport_->shut_down();
+  }
 }
 
 void Connection::end_output() {

@@ -118,6 +118,11 @@ class Connection {
   // Sends what the socket accepts without waiting. Returns true if nothing remains.
   bool try_flush();
 
+  // If the transport needs a probe, sends a ParameterStatus without news ahead of the output
+  // buffer, which a closed client answers with a reset. The flushed output must end with a whole
+  // message. Never waits, and may be called during a wait of another method.
+  void probe_client();
+
   // Like try_flush, for the last output of the connection.
   void end_output();
 

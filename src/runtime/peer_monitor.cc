@@ -32,12 +32,14 @@ void PeerMonitor::Entry::check_peer() {
     log_info("{}", error.what());
     task_.interrupt(Error(error).mark_fatal());
     transport_.shut_down();
+  } else if (transport_.needs_peer_probe()) {
+    task_.request_peer_probe();
   }
 }
 
 void PeerMonitor::run() {
   for (;; sleep_for(kCheckInterval)) {
-    // Each check is a system call, so the mutex is released between two.
+    // Each check makes system calls, so the mutex is released between two.
     for (Entry* previous = nullptr;; yield_if_due()) {
       const LockGuard guard(mutex_);
       const auto entry = entries_.upper_bound(previous);

@@ -247,6 +247,10 @@ bool Socket::is_peer_lost() const {
   return is_tcp_peer_lost(descriptor_->get_number(), kPeerTimeout);
 }
 
+bool Socket::needs_peer_probe() const {
+  return is_tcp_input_stalled(descriptor_->get_number(), kPeerTimeout / 2);
+}
+
 void Socket::shut_down() { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
 
 Listener::Listener(EventLoop& loop, const Address& address) {

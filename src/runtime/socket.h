@@ -36,6 +36,7 @@ class Socket final : public Transport {
   void set_output_timeout(Duration timeout) override;
   bool is_closed_by_peer() const override;
   bool is_peer_lost() const override;
+  bool needs_peer_probe() const override;
   void shut_down() override;
   const Address& get_peer_address() const override { return peer_address_; }
   SegmentCounts get_segment_counts() const;

@@ -88,6 +88,11 @@ void Task::interrupt(Error error) {
   unpark();
 }
 
+void Task::request_peer_probe() {
+  has_peer_probe_request_ = true;
+  unpark();
+}
+
 void Task::clear_interrupts() {
   statement_deadline_ = kNoDeadline;
   if (has_interrupt_) {
@@ -100,6 +105,11 @@ void Task::clear_interrupts() {
 }
 
 void Task::check_interrupts(Interrupts interrupts) {
+  if (has_peer_probe_request_ && probe_peer_ != nullptr && interrupts != Interrupts::kNone)
+      [[unlikely]] {
+    has_peer_probe_request_ = false;
+    (*probe_peer_)();
+  }
   if (interrupts != Interrupts::kNone && has_interrupt_) [[unlikely]] {
     const LockGuard lock(interrupt_mutex_);
     if (interrupt_->is_fatal()) {

@@ -24,9 +24,9 @@ enum class Interrupts { kAll, kFatalOnly, kNone };
 // primitive is built on park and unpark, so it works for both. A coroutine may wait inside a catch
 // block or a destructor.
 //
-// unpark, interrupt, is_urgent, set_blocking_others and the getters of the wait event are
-// thread-safe; keep the task alive with shared_from_this. The other methods are for the task
-// itself.
+// unpark, interrupt, request_peer_probe, is_urgent, set_blocking_others and the getters of the wait
+// event are thread-safe; keep the task alive with shared_from_this. The other methods are for the
+// task itself.
 class Task : public std::enable_shared_from_this<Task> {
  public:
   virtual ~Task() = default;
@@ -72,6 +72,9 @@ class Task : public std::enable_shared_from_this<Task> {
   // forever; any other is thrown once.
   void interrupt(Error error);
 
+  // Makes the current or next check_interrupts call the function of the innermost PeerProbeScope.
+  void request_peer_probe();
+
   // Raises 57014 (statement timeout) at `deadline`, unless clear_interrupts comes first.
   void set_statement_deadline(TimePoint deadline) { statement_deadline_ = deadline; }
 
@@ -104,6 +107,7 @@ class Task : public std::enable_shared_from_this<Task> {
 
  private:
   friend class InterruptDeferral;
+  friend class PeerProbeScope;
   friend class WaitScope;
   friend void yield_if_due(Interrupts interrupts);
 
@@ -113,10 +117,12 @@ class Task : public std::enable_shared_from_this<Task> {
   std::atomic<WaitEvent> wait_event_ = WaitEvent::kOther;
   bool are_interrupts_deferred_ = false;
   std::atomic<bool> has_interrupt_ = false;
+  std::atomic<bool> has_peer_probe_request_ = false;
   std::atomic<Lsn> wait_lsn_ = kInvalidLsn;
   AdaptiveMutex interrupt_mutex_;
   TimePoint statement_deadline_ = kNoDeadline;
   std::unique_ptr<Error> interrupt_ GUARDED_BY(interrupt_mutex_);
+  const std::function<void()>* probe_peer_ = nullptr;
 };
 
 // Names the waits of the current task while it exists. The outermost one counts, so that a caller
@@ -159,6 +165,21 @@ class InterruptDeferral {
  private:
   Task& task_ = Task::get_current();
   const bool were_deferred_ = std::exchange(task_.are_interrupts_deferred_, true);
+};
+
+// While one exists, the current task answers request_peer_probe with `probe_peer`, which must not
+// wait or take a mutex.
+class PeerProbeScope {
+ public:
+  explicit PeerProbeScope(std::function<void()> probe_peer) : probe_peer_(std::move(probe_peer)) {}
+  PeerProbeScope(const PeerProbeScope&) = delete;
+  PeerProbeScope& operator=(const PeerProbeScope&) = delete;
+  ~PeerProbeScope() { task_.probe_peer_ = previous_; }
+
+ private:
+  const std::function<void()> probe_peer_;
+  Task& task_ = Task::get_current();
+  const std::function<void()>* const previous_ = std::exchange(task_.probe_peer_, &probe_peer_);
 };
 
 void sleep_for(Duration duration, Interrupts interrupts = Interrupts::kAll);

@@ -3,6 +3,7 @@
 // glibc's <netinet/tcp.h> lacks these fields of tcp_info, and conflicts with this header.
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 
@@ -12,6 +13,9 @@ namespace {
 // Values of tcpi_state, which only <netinet/tcp.h> names.
 constexpr uint8_t kCloseState = 7;
 constexpr uint8_t kCloseWaitState = 8;
+
+// Well below the kernel's default receive buffer of 128 KiB.
+constexpr int kMinStalledInputSize = 16 << 10;
 
 tcp_info read_tcp_info(int socket_descriptor) {
   tcp_info info{};
@@ -39,6 +43,17 @@ bool is_tcp_peer_lost(int socket_descriptor, Duration timeout) {
   const bool has_closed = info.tcpi_state == kCloseWaitState && info.tcpi_notsent_bytes == 0 &&
                           has_no_input_since(info.tcpi_last_data_sent);
   return info.tcpi_state == kCloseState || is_silent || has_closed;
+}
+
+bool is_tcp_input_stalled(int socket_descriptor, Duration timeout) {
+  int input_size = 0;
+  ::ioctl(socket_descriptor, FIONREAD, &input_size);
+  if (input_size < kMinStalledInputSize) {
+    return false;
+  }
+  const tcp_info info = read_tcp_info(socket_descriptor);
+  return info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0 &&
+         std::min(info.tcpi_last_data_recv, info.tcpi_last_data_sent) * 1ms >= timeout;
 }
 
 }  // namespace walshift::runtime

@@ -18,4 +18,8 @@ SegmentCounts read_segment_counts(int socket_descriptor);
 // or the peer has closed its side and there has been no data in either direction for `timeout`.
 bool is_tcp_peer_lost(int socket_descriptor, Duration timeout);
 
+// Returns whether unread input may have filled the receive window, the send queue is empty, and
+// there has been no data in either direction for `timeout`.
+bool is_tcp_input_stalled(int socket_descriptor, Duration timeout);
+
 }  // namespace walshift::runtime

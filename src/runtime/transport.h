@@ -58,6 +58,10 @@ class Transport {
   // Returns whether no peer will read further output. Any thread may call it.
   virtual bool is_peer_lost() const { return is_closed_by_peer(); }
 
+  // Returns whether only output can reveal a closed peer, because its FIN would wait behind unread
+  // input. The send queue is then empty. Any thread may call it.
+  virtual bool needs_peer_probe() const { return false; }
+
   // Ends both directions, which wakes the reader and the writer. Any thread may call it.
   virtual void shut_down() = 0;
 

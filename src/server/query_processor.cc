@@ -167,6 +167,12 @@ class QueryProcessor {
   }
 
   SessionEnd process_messages() {
+    const runtime::PeerProbeScope probe_scope([this] {
+      // A replication command can flush a part of a message.
+      if (!session_.get_status().is_replication) {
+        connection_.probe_client();
+      }
+    });
     while (true) {
       const bool needs_input = !connection_.has_buffered_input();
       if (block_.get_state() == TransactionBlock::State::kIdle && !is_skipping_until_sync_ &&

@@ -10,15 +10,20 @@ import os
 import signal
 import socket
 import struct
+import subprocess
+import sys
 import termios
 import time
+from pathlib import Path
 
 import pytest
+from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from harness.gateway import start_gateway
 from harness.system import wait_until
 from tests.integration.relay_support import RawSession, read_sql_states
 from tests.integration.slot_support import create_slot
+from tests.integration.test_tls import create_certificate
 
 RELEASE_TIMEOUT_SECONDS = 30
 SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
@@ -27,6 +32,15 @@ LARGE_QUERY = f"SELECT repeat('x', 10000) FROM generate_series(1, {LARGE_ROW_COU
 LONG_QUERY = "SELECT pg_sleep(600)"
 KERNEL_VERSION = tuple(int(part) for part in os.uname().release.split(".")[:2])
 LIMITS_WINDOW_PROBE_INTERVAL = KERNEL_VERSION >= (6, 15)
+# Locks a row, and then copies more than the buffers hold.
+LOADER_SCRIPT = """
+import sys, psycopg
+with psycopg.connect(sys.argv[1]) as connection:
+    connection.execute("SELECT FROM locks WHERE name = %s FOR UPDATE", [sys.argv[2]])
+    with connection.cursor().copy("COPY loaded_rows FROM STDIN") as copy:
+        for row_id in range(int(sys.argv[3]), int(sys.argv[3]) + 5000):
+            copy.write_row([row_id, "x" * 10000])
+"""
 
 
 def drop_incoming_packets(session):
@@ -47,6 +61,19 @@ def wait_for_zero_window(session):
         return sizes[-1] != bytes(4) and sizes[-10:] == [sizes[-1]] * 10
 
     wait_until(has_stopped_growing, "a full receive buffer")
+
+
+def wait_for_stalled_output(server, client_count):
+    """Waits until `client_count` clients of `server` have probed its zero window repeatedly."""
+    port_suffix = f":{int(conninfo_to_dict(server.dsn)['port']):04X}"
+
+    def count_stalled_clients():
+        rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()]
+        # Timer 4 is that of the probes, and its interval in clock ticks doubles with each one.
+        return sum(row[2].endswith(port_suffix) and row[5].startswith("04:")
+                   and int(row[5][3:], 16) > os.sysconf("SC_CLK_TCK") for row in rows)
+
+    wait_until(lambda: count_stalled_clients() == client_count, "full send buffers")
 
 
 class Clients:
@@ -133,6 +160,38 @@ def test_dead_clients_release_their_locks_and_slots(clients):
     gate.execute("SELECT pg_logical_emit_message(true, 'test', repeat('x', 1000))")
     wait_until(lambda: "polling" in clients.list_held_names(), "the function's slot")
     clients.wait_for_release(start_time)
+
+
+@pytest.mark.parametrize("route", ["direct", "tls", "gateway"])
+def test_killed_client_with_unsent_input_releases_its_locks(start_cluster, tmp_path, route):
+    """Its FIN waits behind the input. The live loader gets the same probes."""
+    settings = create_certificate(tmp_path) if route == "tls" else {}
+    first_ids = {"killed": 0, "live": 5000}
+    with contextlib.ExitStack() as stack:
+        clients = Clients(start_cluster(1, settings), stack, route)
+        clients.open_sessions([])
+        clients.primary.execute("CREATE TABLE loaded_rows (id int PRIMARY KEY, body text);"
+                                "INSERT INTO locks VALUES ('killed'), ('live')")
+        dsn = make_conninfo(clients.endpoint.dsn,
+                            sslmode="require" if route == "tls" else "disable")
+        gate = stack.enter_context(clients.primary.connect())
+        gate.execute("BEGIN; INSERT INTO loaded_rows VALUES (0), (5000)")
+        loaders = {}
+        for name, first_id in first_ids.items():
+            loaders[name] = stack.enter_context(subprocess.Popen(
+                [sys.executable, "-c", LOADER_SCRIPT, dsn, name, str(first_id)]))
+            stack.callback(loaders[name].kill)
+        wait_until(lambda: clients.primary.fetch_value(
+            "SELECT count(*) FROM pg_locks WHERE NOT granted") == 2, "the lock waits")
+        wait_for_stalled_output(clients.endpoint, len(loaders))
+
+        loaders["killed"].kill()
+        wait_until(lambda: clients.list_held_names() == {"live"}, "the release of the lock",
+                   RELEASE_TIMEOUT_SECONDS)
+        gate.execute("ROLLBACK")
+        assert loaders["live"].wait() == 0
+        assert clients.primary.execute("SELECT min(id), count(*) FROM loaded_rows") == [
+            (5000, 5000)]
 
 
 @pytest.mark.parametrize("clients", ["gateway"], indirect=True)

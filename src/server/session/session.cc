@@ -483,6 +483,7 @@ void Session::send_ready_for_query() {
 void Session::flush_granted_row(sql::Cursor& cursor) {
   constexpr size_t kBlockSize = 64 << 10;
   cursor.discard_row();
+  const runtime::PeerProbeScope probe_scope([] {});  // A probe could split the row.
   QueuedOutput output(connection_, get_node().get_database().get_spill_directory());
   try {
     output.write_bytes(std::exchange(connection_.get_output(), {}), kBlockSize);
