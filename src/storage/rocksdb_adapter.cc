@@ -12,6 +12,7 @@
 #include <cstdio>
 
 #include "common/bytes.h"
+#include "common/core_count.h"
 #include "common/corruption.h"
 #include "common/descriptor_budget.h"
 #include "common/log.h"
@@ -29,6 +30,10 @@ namespace {
 constexpr size_t kCacheSizePerOpenFile = size_t{16} << 10;
 
 constexpr size_t kMaxRepeatedCopySize = 1024;
+
+// The buffers of a compaction, a few MiB, are not charged to the store's memory.
+constexpr size_t kMemorySizePerJob = size_t{128} << 20;
+constexpr size_t kMaxJobCount = 20;
 
 class PatchMergeOperator final : public rocksdb::MergeOperator {
  public:
@@ -188,16 +193,29 @@ bool is_failed_merge(const rocksdb::Status& status) {
 
 rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   const size_t budget_bytes = get_store_memory_limit();
-  rocksdb::Options options =
-      make_common_options(budget_bytes / 4, std::min(budget_bytes / 8, size_t{128} << 20));
+  const size_t divisor = store_options.scale_divisor;
+  // Checkpoints would flush larger memtables before they are full.
+  rocksdb::Options options = make_common_options(
+      budget_bytes / 4, std::min(budget_bytes / 8, size_t{128} << 20) / divisor);
   // Each compaction of level 0 rewrites the whole next level, so it waits for many files, and the
   // two have about the same size: a file is half of its memtable (journal/compaction-cost.md).
-  options.level0_file_num_compaction_trigger = 8;
-  options.level0_slowdown_writes_trigger = 24;
-  options.max_bytes_for_level_base =
-      options.write_buffer_size / 2 * options.level0_file_num_compaction_trigger;
-  options.target_file_size_base = std::max(options.write_buffer_size / 2, size_t{32} << 20);
-  options.rate_limiter = WritePacer::make_rate_limiter();
+  options.level0_file_num_compaction_trigger = kLevel0CompactionFileCount;
+  options.level0_slowdown_writes_trigger = kLevel0DelayFileCount;
+  options.level0_stop_writes_trigger = kLevel0StopFileCount;
+  options.max_bytes_for_level_base = options.write_buffer_size / 2 * kLevel0CompactionFileCount;
+  options.target_file_size_base =
+      std::max(options.write_buffer_size / 2, (size_t{32} << 20) / divisor);
+  // Backlog has a limit that follows the store's size instead. With a soft limit, RocksDB also runs
+  // only one compaction at a time below a quarter of it.
+  options.soft_pending_compaction_bytes_limit = 0;
+  options.hard_pending_compaction_bytes_limit = 0;
+  // A quarter of the jobs flush. Subcompactions stay off, although they would parallelize level 0:
+  // each starts threads, and RocksDB aborts if it cannot (journal/compaction-pacing.md).
+  options.max_background_jobs = static_cast<int>(
+      std::clamp<size_t>(std::min(get_core_count() * 5 / 8, budget_bytes / kMemorySizePerJob),
+                         options.max_background_jobs, kMaxJobCount));
+  options.rate_limiter =
+      WritePacer::make_rate_limiter(WritePacer::kMinBytesPerSecond / static_cast<int64_t>(divisor));
   // RocksDB's own deletion rate uses the wall clock, and deletes nothing after that is set back.
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
       options.env, make_gradual_deletion_file_system(options.env->GetFileSystem()),

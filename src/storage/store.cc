@@ -114,6 +114,7 @@ class Store::Writer {
         patcher_(options.apply_patch) {}
 
   ValueCache& get_value_cache() { return cache_; }
+  WritePacer& get_pacer() { return pacer_; }
 
   // Thread-safe. Returns false if `key` is absent.
   bool read_value(const rocksdb::Snapshot* snapshot, std::string_view key, std::string& value) {
@@ -135,7 +136,9 @@ class Store::Writer {
 
   // Thread-safe. RocksDB holds a write until flushes or compactions have caught up.
   uint64_t get_step_count() const {
-    return read_count_ + (is_writing_ ? pacer_.get_background_write_count() : 0);
+    // So large that a very slow disk shows no progress for seconds.
+    constexpr uint64_t kStepSize = uint64_t{4} << 20;
+    return read_count_ + (is_writing_ ? pacer_.get_background_write_size() / kStepSize : 0);
   }
 
   void write_batch(Batch& batch, Lsn applied_lsn) {
@@ -320,11 +323,19 @@ void Store::write_batch(Batch& batch, Lsn applied_lsn) {
   batch.clear();
 }
 
+void Store::admit_bulk_write(size_t size) const {
+  writer_->get_pacer().get_throttle().admit_write(size);
+}
+
+// Work that pauses at the pressure where bulk writers settle shares the capacity with them.
 bool Store::is_backlogged() const {
-  const Backlog backlog = get_backlog(*database_);
-  // RocksDB delays all writes from 3 immutable memtables, 24 files in level 0 or 64 GB pending.
-  return backlog.immutable_memtable_count >= 2 || backlog.level_0_file_count >= 18 ||
-         backlog.compaction_size >= uint64_t{32} << 30;
+  return writer_->get_pacer().get_throttle().get_pressure() >= 0.5;
+}
+
+Backlog Store::get_backlog() const { return writer_->get_pacer().get_backlog(); }
+
+uint64_t Store::get_background_write_size() const {
+  return writer_->get_pacer().get_background_write_size();
 }
 
 uint64_t Store::get_write_step_count() const { return writer_->get_step_count(); }

@@ -10,6 +10,7 @@
 
 #include "common/file.h"
 #include "common/identifiers.h"
+#include "storage/backlog.h"
 
 namespace rocksdb {
 class DB;
@@ -36,6 +37,9 @@ struct StoreOptions {
   // Blocks until the WAL of all batches written so far is durable, or throws 53100. Each flush
   // calls it first, on a background thread, also while the store closes.
   std::function<void()> wait_for_wal = [] {};
+
+  // Divides the sizes of memtables, levels and files, and the rates. For tests and the scale model.
+  size_t scale_divisor = 1;
 };
 
 // Returns the applied LSN of the closed store in `directory`, and changes no file. Throws XX001 if
@@ -95,9 +99,18 @@ class Store {
   // Atomically writes `batch` and `applied_lsn`, and clears `batch`.
   void write_batch(Batch& batch, Lsn applied_lsn);
 
-  // Returns true if flushes or compactions are so far behind that write_batch may soon be delayed.
-  // Bulk writers then pause, so that other commits are not.
+  // Delays a bulk writer of `size` bytes as flushes and compactions fall behind, so that RocksDB
+  // does not delay write_batch, and with it all commits. Throws on an interrupt.
+  void admit_bulk_write(size_t size) const;
+
+  // Returns true while bulk work that cannot wait in admit_bulk_write should pause.
   bool is_backlogged() const;
+
+  // The result is up to 100 ms old.
+  Backlog get_backlog() const;
+
+  // Returns the bytes that flushes and compactions have written since the store was opened.
+  uint64_t get_background_write_size() const;
 
   // Returns a number that changes with each disk operation that write_batch waits for. Lock-free.
   uint64_t get_write_step_count() const;

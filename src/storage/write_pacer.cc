@@ -5,22 +5,25 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 #include <thread>
 #include <utility>
 
-#include "common/arithmetic.h"
-#include "common/mutex.h"
+#include "common/injection.h"
 
 namespace walshift::storage {
-
-constexpr int64_t kMinBytesPerSecond = int64_t{24} << 20;
-constexpr int64_t kMaxDoublingCount = 8;
-constexpr int64_t kProgressUnitSize = int64_t{4} << 20;
-constexpr int kMaxLateFileCount = 3;  // Those that enter level 0 while its compaction is due.
-constexpr Duration kHalvingInterval = 1s;
-constexpr Duration kBurstDuration = 10ms;
-
 namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Duration kCheckInterval = 100ms;
+constexpr int kChecksPerMemtable = 8;
+constexpr int kChecksPerEstimate = 10;    // Of the cycle size.
+constexpr Seconds kDoublingTime = 1s;     // Also the time in which an unneeded rate halves.
+constexpr Seconds kCompletionTime = 60s;  // For the compactions that are due.
+constexpr double kMaxRateFactor = 256;    // Of the minimum rate, as is the next.
+constexpr double kMinBulkRateFactor = 1.0 / 24;
+constexpr Duration kBurstDuration = 10ms;
 
 // Grants requests in their order. RocksDB 7.8's GenericRateLimiter can lose a wakeup, which stops
 // all flushes forever.
@@ -28,6 +31,8 @@ class SleepingRateLimiter final : public rocksdb::RateLimiter {
  public:
   using Priority = rocksdb::Env::IOPriority;
   using RateLimiter::Request;
+
+  explicit SleepingRateLimiter(int64_t rate) : bytes_per_second_(rate) {}
 
   void Request(int64_t size, Priority, rocksdb::Statistics*) override {
     total_size_ += size;
@@ -46,7 +51,7 @@ class SleepingRateLimiter final : public rocksdb::RateLimiter {
   int64_t GetTotalRequests(Priority) const override { return request_count_; }
 
  private:
-  std::atomic<int64_t> bytes_per_second_ = kMinBytesPerSecond;
+  std::atomic<int64_t> bytes_per_second_;
   std::atomic<int64_t> total_size_ = 0;
   std::atomic<int64_t> request_count_ = 0;
   Mutex mutex_;
@@ -55,62 +60,71 @@ class SleepingRateLimiter final : public rocksdb::RateLimiter {
 
 }  // namespace
 
-Backlog get_backlog(rocksdb::DB& database) {
-  using Properties = rocksdb::DB::Properties;
-  const auto get_number = [&](const std::string& property) {
-    std::string text;
-    return database.GetProperty(property, &text) ? std::stoull(text) : 0;
-  };
-  return {get_number(Properties::kNumImmutableMemTable),
-          get_number(Properties::kNumFilesAtLevelPrefix + "0"),
-          get_number(Properties::kEstimatePendingCompactionBytes)};
+double RateController::update_rate(const Backlog& backlog, Duration elapsed_time,
+                                   double written_fraction) {
+  const double time_step = elapsed_time / kDoublingTime;
+  rate_ *=
+      std::exp2(backlog.is_behind() ? std::max(time_step, written_fraction * kChecksPerMemtable)
+                                    : -time_step);
+  const double completion_rate =
+      static_cast<double>(backlog.compaction_size) / kCompletionTime.count();
+  rate_ = std::clamp(std::max(rate_, completion_rate), min_rate_, kMaxRateFactor * min_rate_);
+  return rate_;
 }
 
-std::shared_ptr<rocksdb::RateLimiter> WritePacer::make_rate_limiter() {
-  return std::make_shared<SleepingRateLimiter>();
+std::shared_ptr<rocksdb::RateLimiter> WritePacer::make_rate_limiter(int64_t min_rate) {
+  return std::make_shared<SleepingRateLimiter>(min_rate);
 }
 
-WritePacer::WritePacer(rocksdb::DB& database)
+WritePacer::WritePacer(rocksdb::DB& database) : WritePacer(database, database.GetOptions()) {}
+
+WritePacer::WritePacer(rocksdb::DB& database, const rocksdb::Options& options)
     : database_(database),
-      limiter_(database.GetOptions().rate_limiter),
-      check_interval_size_(database.GetOptions().write_buffer_size / 8),
-      memtable_size_(database.GetOptions().write_buffer_size),
-      max_level_0_file_count_(database.GetOptions().level0_file_num_compaction_trigger +
-                              kMaxLateFileCount) {}
+      limiter_(options.rate_limiter),
+      memtable_size_(options.write_buffer_size),
+      base_level_size_(options.max_bytes_for_level_base),
+      throttle_(kMinBulkRateFactor * static_cast<double>(limiter_->GetBytesPerSecond())),
+      controller_(static_cast<double>(limiter_->GetBytesPerSecond())),
+      timer_("pacer", [this] { run_timer(); }) {}
+
+void WritePacer::run_timer() {
+  for (uint64_t tick_count = 1;; ++tick_count) {
+    check_backlog();
+    runtime::sleep_for(kCheckInterval);
+    if (tick_count % kChecksPerEstimate == 0 && get_backlog().compaction_size > 0) {
+      cycle_size_ = estimate_cycle_size(database_, base_level_size_);
+    }
+  }
+}
 
 void WritePacer::record_write(size_t size) {
+  // A fast writer fills a small memtable between two checks of the timer.
+  if ((written_size_ += size) >= memtable_size_ / kChecksPerMemtable) {
+    check_backlog();
+  }
+}
+
+Backlog WritePacer::get_backlog() const {
+  const LockGuard guard(mutex_);
+  return backlog_;
+}
+
+uint64_t WritePacer::get_background_write_size() const { return limiter_->GetTotalBytesThrough(); }
+
+void WritePacer::check_backlog() {
+  const Backlog backlog = read_backlog(database_, memtable_size_, cycle_size_);
+  const bool is_forced = injection::reach_point("store_full_pressure");
+  const LockGuard guard(mutex_);
   const TimePoint now = get_monotonic_time();
-  const int64_t doubling_count =
-      std::max<int64_t>(doubling_count_ - (now - change_time_) / kHalvingInterval, 0);
-  written_size_ += size;
-  const bool is_behind = written_size_ >= check_interval_size_ && check_backlog();
-  if (excess_memtable_size_ > 0) {  // A few small writes must return the memory too.
-    update_excess_size(get_backlog(database_));
-  }
-  if (is_behind || doubling_count != doubling_count_) {
-    doubling_count_ = std::min(doubling_count + (is_behind ? 1 : 0), kMaxDoublingCount);
-    change_time_ = now;
-    limiter_->SetBytesPerSecond(kMinBytesPerSecond << doubling_count_);
-  }
-}
-
-uint64_t WritePacer::get_background_write_count() const {
-  return limiter_->GetTotalBytesThrough() / kProgressUnitSize;
-}
-
-void WritePacer::update_excess_size(const Backlog& backlog) {
+  const Duration elapsed_time = now - std::exchange(check_time_, now);
+  const double written_fraction =
+      static_cast<double>(written_size_.exchange(0)) / static_cast<double>(memtable_size_);
+  backlog_ = backlog;
+  limiter_->SetBytesPerSecond(
+      static_cast<int64_t>(controller_.update_rate(backlog, elapsed_time, written_fraction)));
+  throttle_.set_pressure(is_forced ? 1 : backlog.get_pressure(), elapsed_time);
   excess_memtable_size_ =
-      subtract_saturating(backlog.immutable_memtable_count, uint64_t{1}) * memtable_size_;
-}
-
-bool WritePacer::check_backlog() {
-  written_size_ = 0;
-  const Backlog backlog = get_backlog(database_);
-  update_excess_size(backlog);
-  const bool is_flushing = backlog.immutable_memtable_count > 0;
-  const bool is_flush_slow = std::exchange(was_flushing_, is_flushing) && is_flushing;
-  return is_flush_slow || backlog.level_0_file_count > max_level_0_file_count_ ||
-         backlog.compaction_size >= uint64_t{1} << 30;
+      static_cast<size_t>(std::max(backlog.memtable_count - 1, 0.0)) * memtable_size_;
 }
 
 }  // namespace walshift::storage

@@ -3,56 +3,76 @@
 #include <memory>
 
 #include "common/clock.h"
+#include "common/mutex.h"
+#include "runtime/worker.h"
+#include "storage/backlog.h"
+#include "storage/bulk_throttle.h"
 
 namespace rocksdb {
-class DB;
+struct Options;
 class RateLimiter;
 }  // namespace rocksdb
 
 namespace walshift::storage {
 
-// The work that flushes and compactions have yet to do.
-struct Backlog {
-  uint64_t immutable_memtable_count = 0;
-  uint64_t level_0_file_count = 0;
-  uint64_t compaction_size = 0;
+// Chooses the rate of flushes and compactions. A state machine without I/O.
+class RateController {
+ public:
+  explicit RateController(double min_rate) : min_rate_(min_rate) {}
+
+  // Returns bytes per second, never fewer than before while `backlog` is behind. The time and the
+  // fraction of a memtable that was written both count from the previous call.
+  double update_rate(const Backlog& backlog, Duration elapsed_time, double written_fraction);
+
+ private:
+  const double min_rate_;
+  double rate_ = min_rate_;
 };
 
-Backlog get_backlog(rocksdb::DB& database);
-
 // Keeps flushes and compactions at the lowest rate that keeps up with the writer, because their
-// bursts delay the WAL's syncs (journal/store-write-path.md). For the store's writer only.
+// bursts delay the WAL's syncs, and bulk writers at the rate that compactions sustain
+// (journal/compaction-pacing.md). Reads the backlog on a timer, and after large writes.
+// Thread-safe, with one caller of record_write at a time.
 class WritePacer {
  public:
-  static std::shared_ptr<rocksdb::RateLimiter> make_rate_limiter();
+  static constexpr int64_t kMinBytesPerSecond = int64_t{24} << 20;
 
-  // `database` must use a limiter from make_rate_limiter, and outlive the pacer.
+  static std::shared_ptr<rocksdb::RateLimiter> make_rate_limiter(
+      int64_t min_rate = kMinBytesPerSecond);
+
+  // `database` must use a new limiter from make_rate_limiter, and outlive the pacer.
   explicit WritePacer(rocksdb::DB& database);
 
   void record_write(size_t size);
 
-  // Returns what flushes and compactions have begun to write, in units so large that a very slow
-  // disk shows no progress for seconds. Thread-safe.
-  uint64_t get_background_write_count() const;
+  BulkThrottle& get_throttle() { return throttle_; }
+  Backlog get_backlog() const;
+
+  // Returns what flushes and compactions have begun to write.
+  uint64_t get_background_write_size() const;
 
   // Returns the size of the memtables beyond two, at the last check.
   size_t get_excess_memtable_size() const { return excess_memtable_size_; }
 
  private:
-  // Returns true if the rate is too low.
-  bool check_backlog();
-  void update_excess_size(const Backlog& backlog);
+  WritePacer(rocksdb::DB& database, const rocksdb::Options& options);
+
+  [[noreturn]] void run_timer();
+  void check_backlog();
 
   rocksdb::DB& database_;
   const std::shared_ptr<rocksdb::RateLimiter> limiter_;
-  const size_t check_interval_size_;
   const size_t memtable_size_;
-  const uint64_t max_level_0_file_count_;
-  size_t excess_memtable_size_ = 0;
-  size_t written_size_ = 0;
-  bool was_flushing_ = false;
-  int64_t doubling_count_ = 0;  // Of the minimum rate.
-  TimePoint change_time_;
+  const size_t base_level_size_;
+  BulkThrottle throttle_;
+  std::atomic<uint64_t> cycle_size_ = estimate_cycle_size(database_, base_level_size_);
+  std::atomic<size_t> excess_memtable_size_ = 0;
+  std::atomic<size_t> written_size_ = 0;  // Since the last check.
+  mutable Mutex mutex_;
+  RateController controller_ GUARDED_BY(mutex_);
+  Backlog backlog_ GUARDED_BY(mutex_);
+  TimePoint check_time_ GUARDED_BY(mutex_) = get_monotonic_time();
+  runtime::Worker timer_;  // Uses the other members.
 };
 
 }  // namespace walshift::storage

@@ -20,6 +20,12 @@ bool Committer::try_set_session_tag(std::string_view tag) {
 
 Lsn Committer::commit_writes() {
   visibility_.release_snapshot();
+  // A spill is admitted chunk by chunk, and a backfill before it locks rows.
+  if (WriteState* write_state = context_.find_write_state(); write_state != nullptr &&
+                                                             write_state->get_spill() == nullptr &&
+                                                             !write_state->is_backfill()) {
+    context_.get_primary_state().admit_write(write_state->get_write_set().get_memory_size());
+  }
   const Lsn end_lsn = append_commit();
   if (end_lsn == kInvalidLsn) {
     if (const WriteState* write_state = context_.find_write_state();

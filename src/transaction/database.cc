@@ -68,6 +68,7 @@ void Database::apply_record(const wal::Record& record) {
 }
 
 TimePoint Database::drain_overlays() {
+  constexpr Duration kBacklogRetryInterval = 10ms;
   if (!has_overlays_) {
     return kNoDeadline;
   }

@@ -39,10 +39,10 @@ void TermLog::mark_superseded(Lsn start_lsn) {
   term_end_lsn_ = std::min(term_end_lsn_.load(), start_lsn);
 }
 
-void TermLog::wait_while_backlogged() const {
-  while (store_.is_backlogged()) {
+void TermLog::admit_write(size_t size) const {
+  if (size >= kMinBulkWriteSize) {
     const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);
-    runtime::sleep_for(kBacklogRetryInterval);
+    store_.admit_bulk_write(size);
   }
 }
 

@@ -8,8 +8,8 @@
 
 namespace walshift::transaction {
 
-// How long bulk work pauses while the store is backlogged.
-inline constexpr Duration kBacklogRetryInterval = 10ms;
+// A smaller write set belongs to a short transaction, which admit_write never delays.
+inline constexpr size_t kMinBulkWriteSize = size_t{32} << 10;
 
 // Appends the records of one term of a primary, and reports their outcome. Thread-safe.
 class TermLog {
@@ -36,8 +36,9 @@ class TermLog {
   // For the applier, before it applies the later term that starts at `start_lsn`.
   void mark_superseded(Lsn start_lsn);
 
-  // Bulk writers call this, so that the store never has to delay other commits.
-  void wait_while_backlogged() const;
+  // The one admission point. Delays a write of `size` bytes, if it is bulk work, so that the store
+  // never has to delay other commits. Call it before the append. Throws on an interrupt.
+  void admit_write(size_t size) const;
 
  protected:
   // The records up to the watermark are published or, beyond the term's end, lost.

@@ -60,6 +60,7 @@ class WriteState {
 
   // Makes the later kShare row locks internal. See LockRequest::is_internal.
   void begin_backfill() { is_backfill_ = true; }
+  bool is_backfill() const { return is_backfill_; }
 
   // Makes the later waits call `is_obsolete` after each commit that writes their key.
   void enable_rechecks_after_writes() { rechecks_after_writes_ = true; }

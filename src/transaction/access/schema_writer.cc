@@ -74,7 +74,7 @@ std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& ta
                                                         const catalog::Index& index,
                                                         const std::string& first_key,
                                                         bool skips_conflicts) {
-  context_.get_primary_state().wait_while_backlogged();
+  context_.get_primary_state().admit_write(kMaxChunkSize);  // Before it locks rows.
   context_.get_write_state().begin_backfill();
   IndexEvaluator* evaluator = context_.get_options().index_evaluator;
   const auto scan = reader_.open_latest_scan(table, {.first_key = first_key});

@@ -52,7 +52,8 @@ class ChunkWriter {
       state_.wait_until_visible(unapplied_lsns_.front());
       unapplied_lsns_.pop_front();
     }
-    state_.wait_while_backlogged();
+    // A chunk of many small entries costs as much as a full one.
+    state_.admit_write(std::max(payload.size(), kMaxChunkSize));
     // The drain writes the staged mutations once more, when it is too late to abort.
     appended_size_ += payload.size();
     if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {

@@ -11,6 +11,14 @@
 namespace walshift::storage {
 namespace {
 
+bool wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = make_deadline(30s);
+  while (!condition() && get_monotonic_time() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  return condition();
+}
+
 class WritePacerTest : public testing::Test {
  protected:
   void request_bytes(int64_t size, rocksdb::Env::IOPriority priority = rocksdb::Env::IO_HIGH) {
@@ -46,7 +54,8 @@ TEST_F(WritePacerTest, IdleTimeAllowsOnlyOneBurst) {
   EXPECT_GE(get_monotonic_time() - start_time, 80ms);
 }
 
-TEST_F(WritePacerTest, RateFollowsTheBacklog) {
+// The rate once depended on foreground writes, so it fell while RocksDB stalled them.
+TEST_F(WritePacerTest, RateFollowsTheBacklogWithoutWrites) {
   const TemporaryDirectory directory;
   rocksdb::Options options;
   options.create_if_missing = true;
@@ -55,18 +64,90 @@ TEST_F(WritePacerTest, RateFollowsTheBacklog) {
   rocksdb::DB* opened_database = nullptr;
   ASSERT_TRUE(rocksdb::DB::Open(options, directory.get_path(), &opened_database).ok());
   const std::unique_ptr<rocksdb::DB> database(opened_database);
-  WritePacer pacer(*database);
-  for (int file_count = 0; file_count < 8; ++file_count) {
+  const WritePacer pacer(*database);
+  for (int file_count = 0; file_count < 12; ++file_count) {
     EXPECT_EQ(limiter->GetBytesPerSecond(), min_rate);
     ASSERT_TRUE(database->Put({}, "key", "value").ok() && database->Flush({}).ok());
-    pacer.record_write(options.write_buffer_size);
   }
-  EXPECT_EQ(limiter->GetBytesPerSecond(), 2 * min_rate);
+  ASSERT_TRUE(wait_until([&] { return limiter->GetBytesPerSecond() >= 2 * min_rate; }));
 
   ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).ok());
-  std::this_thread::sleep_for(1s);
-  pacer.record_write(options.write_buffer_size);
-  EXPECT_EQ(limiter->GetBytesPerSecond(), min_rate);
+  EXPECT_TRUE(wait_until([&] { return limiter->GetBytesPerSecond() == min_rate; }));
+}
+
+TEST(RateControllerTest, NeverLowersTheRateWhileBehind) {
+  RateController controller(1000);
+  double rate = 0;
+  // The backlog shrinks throughout.
+  for (uint64_t size = 6'000'000; size > 200'000; size -= 100'000) {
+    const double new_rate =
+        controller.update_rate({.compaction_size = size, .cycle_size = 100'000}, 100ms, 0);
+    ASSERT_GE(new_rate, rate);
+    rate = new_rate;
+  }
+  EXPECT_EQ(rate, 256'000);
+  EXPECT_EQ(controller.update_rate({}, 1s, 0), 128'000);
+  EXPECT_EQ(controller.update_rate({}, 1min, 0), 1000);
+}
+
+TEST(RateControllerTest, SpreadsRoutineCompactionsOverAMinute) {
+  RateController controller(1000);
+  for (int check_count = 0; check_count < 100; ++check_count) {
+    ASSERT_EQ(controller.update_rate({.compaction_size = 300'000, .cycle_size = 300'000}, 1s, 1),
+              5000);
+  }
+}
+
+TEST(RateControllerTest, FollowsAFastWriterBetweenTicks) {
+  RateController controller(1000);
+  EXPECT_EQ(controller.update_rate({.memtable_count = 1.5}, 1ms, 0.25), 4000);
+}
+
+TEST(BacklogTest, PressureIsFullBeforeRocksDbDelaysWrites) {
+  EXPECT_EQ(Backlog({.memtable_count = 1.2, .level_0_file_count = 12}).get_pressure(), 0);
+  EXPECT_GE(Backlog({.memtable_count = 2.8}).get_pressure(), 1);
+  EXPECT_GE(Backlog({.level_0_file_count = kLevel0DelayFileCount - 2}).get_pressure(), 1);
+  EXPECT_GE(Backlog({.compaction_size = 400, .cycle_size = 100}).get_pressure(), 1);
+}
+
+TEST(BulkThrottleTest, RateFallsGraduallyFromTheRecentAverage) {
+  BulkThrottle throttle(1);
+  for (int second = 0; second < 100; ++second) {
+    throttle.admit_write(1000);
+    throttle.set_pressure(0, 1s);
+  }
+  const auto get_rate_at = [&](double pressure) {
+    throttle.set_pressure(pressure, 0s);
+    return throttle.get_rate();
+  };
+  EXPECT_NEAR(get_rate_at(0.1), 9000, 900);
+  EXPECT_NEAR(get_rate_at(0.5), 1000, 100);
+  EXPECT_NEAR(get_rate_at(0.8), 250, 25);
+  EXPECT_EQ(get_rate_at(2), 1);
+}
+
+TEST(BulkThrottleTest, SmallWritePassesALargeOne) {
+  BulkThrottle throttle(100'000);
+  throttle.set_pressure(1, 0s);
+  std::atomic<bool> is_admitted = false;
+  const std::jthread large_writer([&] {
+    throttle.admit_write(size_t{1} << 40);
+    is_admitted = true;
+  });
+  const TimePoint start_time = get_monotonic_time();
+  throttle.admit_write(5000);
+  EXPECT_GE(get_monotonic_time() - start_time, 50ms);
+  EXPECT_FALSE(is_admitted);
+  throttle.set_pressure(0, 0s);
+  EXPECT_TRUE(wait_until([&] { return is_admitted.load(); }));
+}
+
+TEST(BulkThrottleTest, WaitEndsAtTheStatementTimeout) {
+  BulkThrottle throttle(1);
+  throttle.set_pressure(1, 0s);
+  runtime::Task::get_current().set_statement_deadline(make_deadline(20ms));
+  EXPECT_THROW(throttle.admit_write(1'000'000), Error);
+  runtime::Task::get_current().clear_interrupts();
 }
 
 }  // namespace

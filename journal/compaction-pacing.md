@@ -1,0 +1,50 @@
+# Pacing compactions and bulk writers
+
+## Problem
+
+The pacer read the backlog only after an eighth of a memtable of foreground writes, and halved the rate every
+second. So at low write rates, and during RocksDB's own stalls, compaction stayed near 24 MiB/s however far behind
+it was. Only chunked commits and index builds paused for a backlog. A load in ordinary transactions ran into
+RocksDB's stall, which holds the one replay thread and with it every commit.
+
+## What RocksDB 7.8.3 does
+
+| Source | Finding | Consequence |
+|---|---|---|
+| `RecalculateWriteStallConditions`, `GetBGJobLimits` | One compaction runs at a time until level 0 has 12 files or a quarter of the soft limit, 16 GB, is pending | More threads alone would have changed little. With both pending limits at 0, all threads are always usable. |
+| `SanitizeOptions` | A soft limit of 0 becomes the hard limit | Both must be 0 |
+| `SanitizeOptions` | The delayed write rate starts at the rate limiter's | A stall begins at 24 MiB/s, and falls from there |
+| `EstimateCompactionBytesNeeded` | A full level 0 counts 11 times for each lower level | About 20 GB are routinely pending at 2 TB, and under 2 GB in a small store. No constant fits both; the old ones were 1 and 32 GiB. |
+| `Version::GetSstFilesSize` | Visits all files under the mutex | The store's size is read once a second, and only while compactions are due |
+| `CompactionJob::Run` | Subcompactions start a `std::thread` each | They would abort a node at its [limit on threads](bug-thread-limit-aborts-node.md), so they stay off, and level 0 is compacted by one thread |
+
+## Design
+
+A timer reads the backlog every 100 ms. The rate is the pending work divided by a minute. While the store is
+behind, it only doubles. The thresholds on pending work are multiples of what a full level 0 causes at the store's
+size.
+
+Options for bulk writers, of which only the last was built:
+
+- A pause above a threshold, as chunked commits had. The writers alternate between full speed and nothing.
+- A fixed curve from the backlog to a rate. It needs to know the machine's speed, and the 8 to 16 files that leave
+  level 0 at once would change the rate a hundredfold.
+- The writers' own recent rate times (1 - pressure) / pressure. It has no constant for the machine, and is
+  continuous where it begins. Waiters share the rate equally: in a queue, a commit of 40 KB would wait behind
+  megabytes.
+
+Memtables stay at 128 MiB on large machines, because the default `max_wal_size` flushes them every 256 MB of WAL.
+
+## A load beside short transactions
+
+One node with `memory_budget = 256MB`, testing builds, six pinned cores of a machine with a load average of 27 to
+67. For 60 s, four sessions inserted 2,000 rows of 200 bytes per transaction into a table with two random indexes.
+A fifth updated one row every 50 ms, timed from its schedule. Row counts were checked. Runs alternated.
+
+| Build | Load average | Rows/s | Update: p99, ms | Maximum, ms | RocksDB's stall messages |
+|---|---|---|---|---|---|
+| Before (f3986f7) | 27, 62, 57 | 165,000; 95,000; 140,000 | 808; 2,206; 1,269 | 1,213; 2,444; 1,570 | 55; 19; 31 |
+| After | 28, 53, 67 | 129,000; 103,000; 85,000 | 80; 175; 695 | 151; 294; 829 | 0; 0; 0 |
+
+The load is about a fifth slower over its first minute, in which the old build piles up work. The remaining
+latency was not separated from the machine's load.
