@@ -22,3 +22,47 @@ behavior of 0.3.0. The commits from 502f44b to the first that links do not build
 Does the merged server hold the reserved mix at 20,000/s from remote clients, through mode switches, a switchover
 and a killed primary? One machine cannot show it, since loopback has no round trip to hold a lock for. The
 smallest setup is the reference one: four 8-core nodes and three client machines.
+
+### Answer
+
+Commit f3986f7, with `bench.drill`: the reserved mix at 20,000/s from 800 sessions on three client machines, through
+gateways, with TLS, a sync of 0.11-0.16 ms, an idle round trip of 1.7-2.3 ms and a mode switch every second. Both
+runs held the rate and passed the checker (2.9 and 2.8 million commits, 132 switches each), with no disconnect and no
+unknown outcome. The figures are each drill's slowest transaction, in ms.
+
+| Run; mean CPU steal on nodes, clients | No fault (bound 200) | Switchover (200) | SIGKILL (500) |
+|---|---|---|---|
+| 1; 3-7%, 13-22% | **696**, **245**, 52, 43 | **979**, **344**, **1,250**, 100 | **1,619**, 448, **1,549**, 434 |
+| 2; 1-4%, 3-14% | 34, 36, 97, 37 | **226**, 194, 105, 176 | 344, 335, 405, 403 |
+
+In run 1, the misses of the first five drills each belong to one client machine; the other two saw at most 140 ms,
+or 623 ms in the kill. The two later misses hit all clients while the node with the most steal was the primary. Steal
+was recorded per second only in run 2, whose miss came with 14% on the new primary and 17% on a client. So steal is
+the likely cause, but that is a correlation. The server does not yet tolerate a starved primary.
+
+## Peak on one machine
+
+`python3 -m bench --no-postgres --targets T2 --seconds 12 --client-threads 8`, alternately on 32 cores, all checked.
+Steal spoiled most runs of this attempt. Commits/s, with the steal in parentheses:
+
+| 2f34b4c | dd99b3e (merged) |
+|---|---|
+| 123,715 (0.2%) | 42,750 (29%) |
+| 55,657 (25%) | 41,960 (29%) |
+| 48,297 (26%) | 80,120 (17%) |
+| 125,232 (0%) | 122,991 (0.1%) |
+
+## Faults that the merge would have caused
+
+None of these raised a conflict. Each has a test.
+
+- A cursor `WITH HOLD`, and a named portal with a write in `WITH`, consumed slot changes that were never fetched.
+- `ARRAY[...]::oidvector` changed its lower bound, on which stored keys depend.
+- Planning moved to the first execution, where it ignored cancellation.
+- Generated columns revealed unconfirmed commits.
+- A custom setting ended a session that moved to 0.3.0, and new functions could be stored beside such nodes.
+- External values that a slot retained filled a standby's disk during its catch-up.
+- The archive got gaps when a backlog exceeded a small disk.
+
+To find lost fixes, a script listed each line that 0.3.0 had added and the result lacked: about 1,300. Models that had
+not merged those files accounted for them. All were moved, renamed or removed on purpose.
