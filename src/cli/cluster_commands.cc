@@ -26,6 +26,9 @@ constexpr Duration kWarmingTimeout = 10min;
 // For a node that does not answer. Recovery and reseeding take as long as the data requires.
 constexpr Duration kAnswerTimeout = 60s;
 
+// A demoted node that cannot keep up with the primary still serves clients.
+constexpr Duration kRestorationTimeout = 10s;
+
 // How long `up --host` waits for members that other hosts may be starting at the same time.
 constexpr Duration kOtherHostsTimeout = 2s;
 
@@ -245,6 +248,18 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
     return false;
   };
   wait_until(are_nodes_ready, description);
+  const auto is_being_restored = [&](const NodeLayout& node) {
+    const Json& entry = get_node_entry(status, node);
+    return is_replicating(entry) && (is_demoted(entry) || entry.value("state", "") == "joining");
+  };
+  if (std::ranges::any_of(nodes, is_being_restored)) {
+    wait_until(
+        [&] {
+          status = fetch_status(members);
+          return std::ranges::none_of(nodes, is_being_restored);
+        },
+        "the demoted nodes to get their votes", make_deadline(kRestorationTimeout));
+  }
   print_startup_summary(status);
 }
 

@@ -148,6 +148,7 @@ Json list_problems(const Json& cluster, const std::vector<std::string>& primary_
 }
 
 void add_health_and_lag(Json& cluster) {
+  add_fault_tolerance(cluster);
   std::vector<std::string> primary_names;
   bool is_complete = true;
   Lsn highest_lsn = kInvalidLsn;
@@ -156,7 +157,7 @@ void add_health_and_lag(Json& cluster) {
     if (node["role"] == "primary") {
       primary_names.push_back(node["name"]);
     }
-    is_complete &= is_replicating(node);
+    is_complete &= is_replicating(node) && !is_demoted(node);
   }
   for (Json& node : cluster["nodes"]) {
     if (node["role"] != "down") {
@@ -164,7 +165,6 @@ void add_health_and_lag(Json& cluster) {
       is_complete &= node["lag_bytes"] <= kMaxHealthyLag;
     }
   }
-  add_fault_tolerance(cluster);
   cluster["problems"] = list_problems(cluster, primary_names);
   const auto& [unavailable, degraded, healthy] = kHealthNames;
   const std::string_view health_with_primary =

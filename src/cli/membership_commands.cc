@@ -131,7 +131,7 @@ void restart_node(const Nodes& cluster, const NodeLayout& node,
 
 struct Members {
   std::vector<MemberConfiguration> entries;
-  std::optional<MemberConfiguration> learner;  // A member whose addition is unfinished.
+  std::optional<MemberConfiguration> learner;  // A new member that has not caught up.
   consensus::Membership membership;            // For quorums.
 };
 
@@ -142,7 +142,7 @@ Members fetch_members(SqlConnection& primary) {
     const auto id = static_cast<NodeId>(std::stoul(row[0]));
     members.entries.push_back({id, row[1], row[2], row[3], row[5]});
     members.membership.members.push_back(make_counted_member(id, row[1], row[4], row[5]));
-    if (row[4] == "learner" || row[4] == "joining") {
+    if (row[4] == "learner") {
       members.learner = members.entries.back();
     }
   }
@@ -414,7 +414,7 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
   wait_until(
       [&] {
         primary = connect_to_primary(cluster);
-        return !fetch_members(primary).learner;
+        return fetch_members(primary).membership.has_voter(member.id);
       },
       node.get_qualified_name() + " to get its vote");
   std::filesystem::remove(get_marker_path(member));

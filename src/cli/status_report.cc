@@ -4,6 +4,8 @@
 
 #include <thread>
 
+#include "cli/voter_status.h"
+
 namespace walshift::cli {
 namespace {
 
@@ -22,10 +24,13 @@ std::string format_cell(const Json& entry, const char* key) {
 // rich mode on.
 std::string format_detail(const Json& node) {
   if (node.contains("error")) {
-    return node["error"];
+    return (is_demoted(node) ? "demoted; " : "") + node["error"].get<std::string>();
   }
   if (!node["problems"].empty()) {
     return "problem: " + format_cell(node["problems"][0], "code");
+  }
+  if (is_demoted(node)) {
+    return "demoted until it has caught up";
   }
   if (node["role"] != "recovering" &&
       node.value("cluster_version", 0) < node.value("supported_version", 0)) {

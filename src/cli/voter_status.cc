@@ -41,7 +41,7 @@ Json get_newest_members(const Json& nodes) {
 consensus::Member make_counted_member(NodeId id, std::string name, std::string_view state,
                                       std::string zone) {
   using enum consensus::VotingState;
-  const bool is_voter = state == "voter" || state == "leaving";
+  const bool is_voter = state == "voter" || state == "leaving" || state == "demoting";
   return {.id = id,
           .name = std::move(name),
           .state = is_voter ? kVoter : kLearner,
@@ -81,6 +81,11 @@ void add_fault_tolerance(Json& cluster) {
   cluster["survives_zone_loss"] = tolerance.survives_zone_loss;
   cluster["critical_nodes"] = tolerance.critical_nodes;
   cluster["critical_zones"] = tolerance.critical_zones;
+}
+
+bool is_demoted(const Json& node) {
+  const std::string state = node.value("state", "");
+  return state == "demoting" || state == "demoted";
 }
 
 std::optional<std::string> find_only_running_zone(const Json& cluster) {

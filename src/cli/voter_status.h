@@ -20,6 +20,9 @@ bool can_elect(const Json& cluster, const std::function<bool(const Json& node)>&
 // Sets "zone", "state" and "is_voter" of each node, and the failures that would stop writes.
 void add_fault_tolerance(Json& cluster);
 
+// For a node that add_fault_tolerance has described.
+bool is_demoted(const Json& node);
+
 // Returns the zone that has all running voters, if the cluster's commits need two zones.
 std::optional<std::string> find_only_running_zone(const Json& cluster);
 

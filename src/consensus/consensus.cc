@@ -151,9 +151,13 @@ void Consensus::send_message(NodeId recipient_id, Message message) {
   environment_.send_message(recipient_id, std::move(message));
 }
 
+// A node that an uncommitted record removes can have the only log that wins, and after a reboot it
+// stands only when it has heard the log end of every voter.
 void Consensus::broadcast_message(const Message& message) {
   for (const auto& [id, member] : members_) {
-    if (id != configuration_.node_id && (membership_.find_member(id) != nullptr ||
+    const bool may_be_member =
+        member.is_connected && membership_.has_removed(id) && !is_membership_committed();
+    if (id != configuration_.node_id && (may_be_member || membership_.find_member(id) != nullptr ||
                                          announced_membership_.find_member(id) != nullptr)) {
       send_message(id, message);
     }

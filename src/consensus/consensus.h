@@ -28,6 +28,7 @@ struct Configuration {
   Duration heartbeat_interval = 100ms;  // A lease lasts three intervals.
   Duration election_timeout = 1200ms;   // At least the lease duration.
   uint64_t random_seed = 0;
+  Duration demotion_timeout = 8 * election_timeout;  // Outlasts the restart of a process.
 };
 
 struct DurableState {
@@ -370,6 +371,8 @@ class Consensus {
   Membership membership_;         // The last one in the local log. It defines the quorums.
   Lsn membership_lsn_ = kMaxLsn;  // The start of its record.
   Membership announced_membership_;
+  // Others of the same version, from primaries of other terms. Any one of them may have committed.
+  std::vector<Membership> divergent_memberships_;
   FormatVersion cluster_version_ = kFormatVersion1;
   bool is_removed_ = false;
 

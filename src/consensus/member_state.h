@@ -40,6 +40,9 @@ struct MemberState {
     Lsn sampled_lsn = kInvalidLsn;
     TimePoint sampled_at = kNever;
     bool is_lagging = false;
+    // For how long it has not been a responsive voter. It counts heartbeats instead of time, so
+    // that a pause of the primary demotes nobody.
+    Duration absence_duration{};
     TimePoint late_sync_at = kNever;  // When it was last more than one heartbeat interval behind.
     Duration sync_advantage{};        // For how long it has synced much faster than the primary.
   } progress;

@@ -48,6 +48,10 @@ std::string_view get_voting_state_name(VotingState state) {
       return "joining";
     case VotingState::kLeaving:
       return "leaving";
+    case VotingState::kDemoting:
+      return "demoting";
+    case VotingState::kDemoted:
+      return "demoted";
   }
   return "unknown";
 }
@@ -77,9 +81,10 @@ bool Membership::is_joint() const {
 }
 
 FormatVersion Membership::get_required_version() const {
-  const bool has_zone =
-      std::ranges::any_of(members, [](const Member& member) { return !member.zone.empty(); });
-  return has_zone ? kFormatVersion4 : kFormatVersion1;
+  const auto needs_version_4 = [](const Member& member) {
+    return !member.zone.empty() || !is_defined(member.state, kFormatVersion1);
+  };
+  return std::ranges::any_of(members, needs_version_4) ? kFormatVersion4 : kFormatVersion1;
 }
 
 Membership Membership::add_learner(Member member) const {
@@ -114,9 +119,15 @@ Membership Membership::add_learner(Member member) const {
   return next;
 }
 
-Membership Membership::begin_promotion(NodeId learner_id) const {
+Membership Membership::begin_promotion(NodeId id) const {
   Membership next = make_next_version(*this);
-  get_mutable_member(next, learner_id).state = VotingState::kJoining;
+  get_mutable_member(next, id).state = VotingState::kJoining;
+  return next;
+}
+
+Membership Membership::begin_demotion(NodeId id) const {
+  Membership next = make_next_version(*this);
+  get_mutable_member(next, id).state = VotingState::kDemoting;
   return next;
 }
 
@@ -154,6 +165,8 @@ Membership Membership::finish_change() const {
       erase_member(next, member.id);
     } else if (member.state == VotingState::kJoining) {
       get_mutable_member(next, member.id).state = VotingState::kVoter;
+    } else if (member.state == VotingState::kDemoting) {
+      get_mutable_member(next, member.id).state = VotingState::kDemoted;
     }
   }
   return next;

@@ -19,13 +19,15 @@ enum class VoterSet { kOld, kNew };
 
 enum class VotingState : uint8_t {
   kVoter,
-  kLearner,  // Receives the log, and counts toward no quorum.
-  kJoining,  // In the new set of voters only.
-  kLeaving,  // In the old set of voters only.
+  kLearner,   // Receives the log, and counts toward no quorum.
+  kJoining,   // In the new set of voters only.
+  kLeaving,   // In the old set of voters only.
+  kDemoting,  // The same, but it stays a member.
+  kDemoted,   // A voter that was absent for long. It is like a learner, but its zone counts (I10).
 };
 
-constexpr bool is_defined(VotingState state, FormatVersion) {
-  return state <= VotingState::kLeaving;
+constexpr bool is_defined(VotingState state, FormatVersion version) {
+  return state <= (version < kFormatVersion4 ? VotingState::kLeaving : VotingState::kDemoted);
 }
 
 std::string_view get_voting_state_name(VotingState state);
@@ -47,8 +49,9 @@ struct Member {
   }
 
   bool is_in(VoterSet set) const {
-    return state == VotingState::kVoter ||
-           state == (set == VoterSet::kNew ? VotingState::kJoining : VotingState::kLeaving);
+    using enum VotingState;
+    return state == kVoter ||
+           (set == VoterSet::kNew ? state == kJoining : state == kLeaving || state == kDemoting);
   }
   bool has_vote() const { return is_in(VoterSet::kOld) || is_in(VoterSet::kNew); }
   std::string_view get_zone(VoterSet set) const {
@@ -89,8 +92,10 @@ struct Membership {
 
   // Throws 22023, 42602, 42710 or 54000 unless `member` can be added.
   Membership add_learner(Member member) const;
-  Membership begin_promotion(NodeId learner_id) const;
-  // A learner is removed at once. Members that cascade from `id` inherit its upstream.
+  Membership begin_promotion(NodeId id) const;  // Of a learner or a demoted voter.
+  Membership begin_demotion(NodeId id) const;
+  // A member without a vote is removed at once. Members that cascade from `id` inherit its
+  // upstream.
   Membership begin_removal(NodeId id) const;
   Membership begin_zone_change(NodeId id, std::string zone) const;
   Membership finish_change() const;

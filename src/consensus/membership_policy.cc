@@ -3,6 +3,25 @@
 #include "consensus/quorum.h"
 
 namespace walshift::consensus {
+namespace {
+
+// Two voters would survive the loss of neither.
+constexpr int kMinVoterCount = 3;
+
+// Returns whether the demoted voters decide if a commit needs two zones (I10). The quorums consider
+// only the voters, so no change may lead there.
+bool do_demoted_voters_affect_zones(const Membership& membership) {
+  std::vector<std::string_view> zones;
+  for (const Member& member : membership.members) {
+    if (member.is_in(VoterSet::kNew) || member.state == VotingState::kDemoting ||
+        member.state == VotingState::kDemoted) {
+      zones.push_back(member.zone);
+    }
+  }
+  return spans_zones(zones) != spans_zones(membership);
+}
+
+}  // namespace
 
 // Returns whether the responsive voters can commit `next` and elect a primary after it.
 bool MembershipPolicy::is_available(const Membership& next) const {
@@ -32,6 +51,12 @@ bool MembershipPolicy::is_available(const Membership& next) const {
 }
 
 void MembershipPolicy::check_change(const Membership& next, std::string_view action) const {
+  if (do_demoted_voters_affect_zones(next)) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "cannot {}: {}", action,
+                spans_zones(next) ? "a demoted member has no zone"
+                                  : "the voters of the second of two zones would all be demoted")
+        .with_hint("Start, alter or remove the demoted members first.");
+  }
   if (!is_available(next)) {
     throw Error(
         sql_state::kObjectNotInPrerequisiteState,
@@ -48,18 +73,45 @@ bool MembershipPolicy::has_caught_up(const MemberState& peer) const {
          now - progress.sampled_at <= 2 * heartbeat_interval;
 }
 
-std::optional<Membership> MembershipPolicy::find_automatic_change() const {
+std::optional<Membership> MembershipPolicy::find_promotion() const {
   for (const Member& member : membership.members) {
-    if (member.state != VotingState::kLearner || !has_caught_up(states.at(member.id))) {
+    if (member.has_vote() || !has_caught_up(states.at(member.id))) {
       continue;
     }
     // A voter without a zone would end the rule of two zones, which only an operator may do (I10).
     if (Membership next = membership.begin_promotion(member.id);
-        (spans_zones(next) || !spans_zones(membership)) && is_available(next)) {
+        (spans_zones(next) || !spans_zones(membership)) && !do_demoted_voters_affect_zones(next) &&
+        is_available(next)) {
       return next;
     }
   }
   return std::nullopt;
+}
+
+// Of several absent voters, one whose zone has the most voters is demoted first, and then the
+// highest id, which would also stand for election last.
+std::optional<Membership> MembershipPolicy::find_demotion() const {
+  if (std::ranges::count_if(membership.members, &Member::has_vote) <= kMinVoterCount) {
+    return std::nullopt;
+  }
+  std::optional<Membership> best;
+  ptrdiff_t best_zone_size = 0;
+  for (const Member& member : membership.members) {
+    if (!member.has_vote() || member.id == primary_id ||
+        states.at(member.id).progress.absence_duration < demotion_timeout) {
+      continue;
+    }
+    const ptrdiff_t zone_size = std::ranges::count_if(membership.members, [&](const Member& other) {
+      return other.has_vote() && other.zone == member.zone;
+    });
+    if (Membership next = membership.begin_demotion(member.id);
+        zone_size >= best_zone_size && !do_demoted_voters_affect_zones(next) &&
+        is_available(next)) {
+      best = std::move(next);
+      best_zone_size = zone_size;
+    }
+  }
+  return best;
 }
 
 }  // namespace walshift::consensus

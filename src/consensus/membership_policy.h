@@ -12,6 +12,7 @@ struct MembershipPolicy {
   NodeId primary_id;
   bool is_primary_disk_full;
   Duration heartbeat_interval;
+  Duration demotion_timeout;
   TimePoint responsive_since;  // A voter whose last acknowledgment is older counts as absent.
   TimePoint now;
 
@@ -19,8 +20,9 @@ struct MembershipPolicy {
   // `action` is for the message, as in `remove member "node2"`.
   void check_change(const Membership& next, std::string_view action) const;
 
-  // Returns the change that the primary begins by itself, if one is due.
-  std::optional<Membership> find_automatic_change() const;
+  // These return a change that the primary begins by itself, if one is due.
+  std::optional<Membership> find_promotion() const;
+  std::optional<Membership> find_demotion() const;
 
  private:
   bool is_available(const Membership& next) const;

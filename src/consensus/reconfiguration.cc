@@ -27,6 +27,7 @@ bool Consensus::is_only_voter() const {
 void Consensus::set_announced_membership(const Membership& membership) {
   if (membership != announced_membership_) {
     announced_membership_ = membership;
+    divergent_memberships_.clear();
     for (const Member& member : membership.members) {
       get_member(member.id);
     }
@@ -38,6 +39,13 @@ void Consensus::observe_membership(const Membership& membership) {
   if (primary_id_ == kNoNode && membership.version > announced_membership_.version &&
       membership.highest_id >= configuration_.node_id) {
     set_announced_membership(membership);
+  } else if (membership.version == announced_membership_.version && membership.version > 0 &&
+             membership != announced_membership_ &&
+             std::ranges::count(divergent_memberships_, membership) == 0) {
+    divergent_memberships_.push_back(membership);
+    for (const Member& member : membership.members) {
+      get_member(member.id);
+    }
   }
 }
 
@@ -121,17 +129,28 @@ MembershipPolicy Consensus::get_membership_policy(TimePoint now) const {
           .primary_id = configuration_.node_id,
           .is_primary_disk_full = environment_.is_disk_full(),
           .heartbeat_interval = configuration_.heartbeat_interval,
+          .demotion_timeout = configuration_.demotion_timeout,
           .responsive_since = now - get_lease_duration(),
           .now = now};
 }
 
 void Consensus::continue_membership_change(TimePoint now) {
+  const MembershipPolicy policy = get_membership_policy(now);
+  for (auto& [id, member] : members_) {
+    Duration& duration = member.progress.absence_duration;
+    duration = member.is_responsive_voter(policy.responsive_since)
+                   ? 0s
+                   : duration + configuration_.heartbeat_interval;
+  }
   if (!can_append_membership(now)) {
     return;
   }
-  if (const std::optional<Membership> next =
-          membership_.is_joint() ? membership_.finish_change()
-                                 : get_membership_policy(now).find_automatic_change()) {
+  std::optional<Membership> next =
+      membership_.is_joint() ? membership_.finish_change() : policy.find_promotion();
+  if (!next && cluster_version_ >= kFormatVersion4) {
+    next = policy.find_demotion();
+  }
+  if (next) {
     append_membership(*next, now);
   }
 }

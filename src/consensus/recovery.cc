@@ -51,9 +51,12 @@ void Consensus::mark_disk_outdated(std::string_view cause) {
 }
 
 void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoint /*now*/) {
+  // The stream can deliver a restoration of a voter before any heartbeat does.
+  const Membership& membership =
+      membership_.version > announced_membership_.version ? membership_ : announced_membership_;
   send_message(sender.id, ProbeReply{probe.sent_at, state_.term, state_.is_recovering,
-                                     sender.highest_durable_lsn, is_forced_primary_,
-                                     announced_membership_, sender.epoch_report});
+                                     sender.highest_durable_lsn, is_forced_primary_, membership,
+                                     sender.epoch_report});
 }
 
 // Committed WAL is never truncated, so a shorter log means an older disk. A node that has caught
@@ -191,11 +194,13 @@ void Consensus::become_voter() {
 // Each commit that this disk may have forgotten is also in the log of another voter, and so in
 // every log that is at least as new as all of theirs.
 bool Consensus::can_vote_for(wal::LogPosition log_end) const {
-  return is_voter_ ||
-         (is_provisional_voter_ &&
-          has_quorum(announced_membership_, Quorum::kUnanimous, [&](const MemberState& peer) {
-            return peer.reported_log_end && *peer.reported_log_end <= log_end;
-          }));
+  const auto is_newest_log = [&](const Membership& membership) {
+    return has_quorum(membership, Quorum::kUnanimous, [&](const MemberState& peer) {
+      return peer.reported_log_end && *peer.reported_log_end <= log_end;
+    });
+  };
+  return is_voter_ || (is_provisional_voter_ && is_newest_log(announced_membership_) &&
+                       std::ranges::all_of(divergent_memberships_, is_newest_log));
 }
 
 std::optional<DiskWait> Consensus::find_disk_wait() const {

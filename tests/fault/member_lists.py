@@ -27,8 +27,10 @@ def read_final_members(session):
 
 
 def get_state(member_list, member_id):
-    return next((state for each_id, _, state in member_list.members if each_id == member_id),
-                "removed" if member_id < member_list.next_id else "absent")
+    """A demoted member counts as a voter, because its restoration repeats only "joining"."""
+    state = next((state for each_id, _, state in member_list.members if each_id == member_id),
+                 "removed" if member_id < member_list.next_id else "absent")
+    return "voter" if state in ("demoting", "demoted") else state
 
 
 def get_committed_index(state):
@@ -39,7 +41,8 @@ def get_committed_index(state):
 def check_member_lists(history):
     lists, names = history.select(MemberList, SUCCESS), {}
     for each in lists:
-        changing_count = sum(state in ("joining", "leaving") for _, _, state in each.members)
+        changing_count = sum(state in ("joining", "leaving", "demoting")
+                             for _, _, state in each.members)
         if changing_count > (0 if each.is_final else 1):
             yield Violation("membership", f"{each} has {changing_count} unfinished changes")
         for member_id, name, state in each.members:

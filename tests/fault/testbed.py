@@ -162,7 +162,7 @@ def kill_nodes(nodes):
 
 
 def wait_for_roles(nodes):
-    """Waits until all nodes answer. Returns them as primary, standby, upstream and cascading.
+    """Waits until all nodes vote. Returns them as primary, standby, upstream and cascading.
 
     While no standby streams from another, the three standbys are in the order of `nodes`.
     """
@@ -176,6 +176,9 @@ def wait_for_roles(nodes):
         if roles != ["primary"] + ["standby"] * 3:
             return None
         primary = next(node for node in nodes if statuses[node]["role"] == "primary")
+        if any(member["state"] in ("demoting", "demoted", "joining")
+               for member in statuses[primary].get("members", [])):
+            return None
         upstreams = [node_status["upstream"] for node_status in statuses.values()]
         return sorted(nodes, key=lambda node: (
             node is not primary, statuses[node]["upstream"] != primary.name,

@@ -31,7 +31,8 @@ class DegradationTest : public testing::TestWithParam<int> {
     }
   }
 
-  SimulatedCluster cluster{4, static_cast<uint64_t>(GetParam())};
+  // No voter is demoted, so that an absent one stays part of the quorums.
+  SimulatedCluster cluster{4, static_cast<uint64_t>(GetParam()), "", /*demotion_timeout=*/1h};
   SimulatedCluster::Node& first_node = cluster.get_node(1);
 };
 

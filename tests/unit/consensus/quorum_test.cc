@@ -116,6 +116,7 @@ TEST(QuorumTest, EveryStepOfAChangeIntersectsTheNextButADirectChangeWouldNot) {
                                      before.begin_zone_change(id, "z")};
       if (layout.size() > 1) {
         joints.push_back(before.begin_removal(id));  // The reverse is a promotion.
+        joints.push_back(before.begin_demotion(id));
       }
       for (const Membership& joint : joints) {
         const Membership after = joint.finish_change();

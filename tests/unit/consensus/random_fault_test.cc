@@ -14,6 +14,7 @@ struct FaultMix {
   bool forces_elections = false;
   bool degrades_primary = false;
   bool has_zones = false;
+  bool demotes_early = false;
 };
 
 // The parameters are the initial number of members and the seed.
@@ -32,12 +33,10 @@ class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
   // With zones, the voters that keep their disks can be many and still no election quorum.
   static bool can_recover(SimulatedCluster& cluster, const Membership& membership,
                           const std::vector<NodeId>& lost_ids = {}) {
-    return membership.get_required_version() < kFormatVersion4 ||
-           model::can_elect(
-               membership,
-               [&](NodeId id) {
-                 return std::ranges::count(lost_ids, id) == 0 && !has_lost_disk(cluster, id);
-               });
+    return std::ranges::all_of(membership.members, &std::string::empty, &Member::zone) ||
+           model::can_elect(membership, [&](NodeId id) {
+             return std::ranges::count(lost_ids, id) == 0 && !has_lost_disk(cluster, id);
+           });
   }
 
   static bool can_replace_disks(SimulatedCluster& cluster, const std::vector<NodeId>& ids) {
@@ -318,6 +317,13 @@ TEST_P(RandomFaultTest, KeepsCommitsAndRecoversAfterZoneFaultsDuringMembershipCh
   run_faults({.changes_membership = true, .has_disk_faults = true, .has_zones = true});
 }
 
+TEST_P(RandomFaultTest, KeepsCommitsAndRecoversDuringDemotions) {
+  run_faults({.changes_membership = std::get<1>(GetParam()) % 2 == 0,
+              .has_disk_faults = true,
+              .has_zones = std::get<1>(GetParam()) % 4 >= 2,
+              .demotes_early = true});
+}
+
 TEST_P(RandomFaultTest, ForcedElectionsEraseNoKnownCommit) {
   run_faults({.has_disk_faults = true, .forces_elections = true});
 }
@@ -325,7 +331,8 @@ TEST_P(RandomFaultTest, ForcedElectionsEraseNoKnownCommit) {
 void RandomFaultTest::run_faults(FaultMix mix) {
   const int seed = std::get<1>(GetParam());
   std::mt19937 random(seed);
-  SimulatedCluster cluster(get_initial_count(), seed, mix.has_zones ? pick_layout(random) : "");
+  SimulatedCluster cluster(get_initial_count(), seed, mix.has_zones ? pick_layout(random) : "",
+                           mix.demotes_early ? 200ms : Configuration().demotion_timeout);
   cluster.allows_history_loss = mix.forces_elections;
   std::map<NodeId, SimulatedDisk> copies;
   for (int fault_index = 0; fault_index < 60; ++fault_index) {
@@ -360,6 +367,15 @@ void RandomFaultTest::run_faults(FaultMix mix) {
   if (mix.forces_elections) {
     cluster.run_for(3s);
     return;  // A conflict can last until an operator resolves it.
+  }
+  // A demotion that begins as the other zone's disks are lost leaves no election quorum.
+  for (NodeId id = 1; mix.demotes_early && id <= cluster.get_node_count(); ++id) {
+    if (const Membership membership = cluster.get_node(id).get_logged_membership();
+        membership.version >= cluster.get_committed_membership().version &&
+        std::ranges::count(membership.members, VotingState::kDemoting, &Member::state) > 0 &&
+        !can_recover(cluster, membership)) {
+      return cluster.run_for(3s);
+    }
   }
   EXPECT_TRUE(cluster.run_until([&] { return are_all_disks_current(cluster); }, 10s))
       << cluster.describe_nodes();

@@ -189,8 +189,12 @@ void SimulatedCluster::check_lease(const Node& primary) const {
       << "the lease of node " << primary.id << " does not prevent an election";
 }
 
-SimulatedCluster::SimulatedCluster(size_t member_count, uint64_t seed, std::string_view zones)
-    : initial_member_count_(member_count), initial_zones_(zones), random_(seed) {
+SimulatedCluster::SimulatedCluster(size_t member_count, uint64_t seed, std::string_view zones,
+                                   Duration demotion_timeout)
+    : initial_member_count_(member_count),
+      initial_zones_(zones),
+      demotion_timeout_(demotion_timeout),
+      random_(seed) {
   for (NodeId id = 1; id <= member_count; ++id) {
     nodes_.emplace_back(*this, id);
   }
@@ -263,8 +267,10 @@ std::vector<NodeId> SimulatedCluster::list_zone_members(std::string_view zone) c
 }
 
 void SimulatedCluster::start_node(NodeId id) {
-  const Configuration configuration{
-      .node_id = id, .initial_members = make_initial_members(id), .random_seed = random_()};
+  const Configuration configuration{.node_id = id,
+                                    .initial_members = make_initial_members(id),
+                                    .random_seed = random_(),
+                                    .demotion_timeout = demotion_timeout_};
   Node& node = get_node(id);
   node.committed_count = node.disk.saved_commit_count;
   node.consensus.emplace(configuration, node, node.witness, node.disk.state,

@@ -109,7 +109,8 @@ class SimulatedCluster {
   };
 
   // `zones` is empty, or has a letter for the zone of each member, or '-' for none.
-  SimulatedCluster(size_t member_count, uint64_t seed, std::string_view zones = {});
+  SimulatedCluster(size_t member_count, uint64_t seed, std::string_view zones = {},
+                   Duration demotion_timeout = Configuration().demotion_timeout);
 
   Node& get_node(NodeId id) { return nodes_[id - 1]; }
   TimePoint get_time() const { return now_; }
@@ -179,6 +180,7 @@ class SimulatedCluster {
 
   const NodeId initial_member_count_;
   const std::string initial_zones_;
+  const Duration demotion_timeout_;
   std::mt19937_64 random_;
   TimePoint now_ = TimePoint(1h);
   std::deque<Node> nodes_;

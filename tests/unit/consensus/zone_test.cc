@@ -76,6 +76,20 @@ TEST_F(ZoneTest, TwoSurvivorsResumeAfterALinkFailure) {
   EXPECT_TRUE(cluster->run_until_commit(1s));
 }
 
+// Two of four voters would do without zones. With node 3's acknowledgment, node 1 could commit.
+TEST_F(ZoneTest, EmptyDiskDoesNotLearnTheTermFromOneZone) {
+  start_cluster("aabc");
+  cluster->isolate_nodes({1, 2});
+  ASSERT_TRUE(cluster->run_until_commit(2s));
+  cluster->blocked_links.clear();
+  cluster->isolate_node(4);
+  cluster->power_off_node(3);
+  cluster->replace_disk(3, {});
+  cluster->start_node(3);
+  EXPECT_FALSE(cluster->run_until([&] { return get_consensus(3).is_voter(); }, 5s));
+  EXPECT_EQ(cluster->get_node(1).open_term, 1);
+}
+
 // The simulator configures node 4 to cascade from node 2.
 TEST_F(ZoneTest, TwoVotersOutsideThePrimarysZoneStreamDirectly) {
   for (const auto& [zones, expected_id] :
