@@ -2,9 +2,11 @@
 
 #include "cli/cluster_commands.h"
 #include "cli/directory_guards.h"
+#include "cli/membership_commands.h"
 #include "cli/node_process.h"
 #include "cli/polling.h"
 #include "cli/status_report.h"
+#include "cli/voter_status.h"
 #include "node/node.h"
 #include "replication/vote_file.h"
 
@@ -159,11 +161,17 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
   const server::Configuration& configuration = node.configuration;
   check_node_directory_owner(configuration.data_directory);
   const std::string action = fmt::format("force {} to be the primary", configuration.node_name);
+  bool drops_members = false;
   {
     const DirectoryLock lock(data_directory);
     const Json nodes =
         fetch_survivors(select_cluster_members(load_nodes(data_directory), {node}), action);
     check_forced_primary(nodes, node, action);
+    drops_members = is_non_voter(*find_by_name(nodes, configuration.node_name));
+    if (drops_members) {
+      fmt::print("\n{} will be the only voter, and the members that are down will be removed.\n",
+                 configuration.node_name);
+    }
     confirm_data_loss(*find_by_name(nodes, configuration.node_name), accepts_data_loss);
     Term highest_term = 0;
     for (const Json& member : nodes) {
@@ -185,6 +193,12 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
     // The start may have truncated the WAL, so only a forced start can follow.
     throw Error(error).with_hint(fmt::format("{} remains forced. Remove the cause, and start it.",
                                              node.get_qualified_name()));
+  }
+  if (drops_members) {
+    remove_absent_nodes(data_directory, node);
+    fmt::print("\n{} is forced. Never start the removed members again.\n",
+               node.get_qualified_name());
+    return;
   }
   fmt::print("\n{} is forced. Start the members that are down only with empty data directories.\n",
              node.get_qualified_name());

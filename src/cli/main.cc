@@ -42,7 +42,7 @@ struct Arguments {
   ClusterOptions cluster;
   NodeAddition addition;
   GatewayArguments gateway;
-  std::string zone;
+  consensus::MemberChange change;
   bool as_json = false;
   bool repeats = false;
   bool checks_health = false;
@@ -128,10 +128,16 @@ CLI::Option* add_zones_option(CLI::App& command, ClusterOptions& options) {
       ->type_name("LIST");
 }
 
-CLI::Option* add_zone_option(CLI::App& command, std::string& zone) {
-  return command.add_option("--zone", "The node's availability zone")
+// Returns the option --non-voting.
+CLI::Option* add_member_options(CLI::App& command, consensus::MemberChange& change) {
+  command.add_option("--zone", "The node's availability zone")
       ->type_name("NAME")
-      ->each([&](const std::string& name) { zone = consensus::parse_zone(name); });
+      ->each([&](const std::string& name) { change.zone = consensus::parse_zone(name); });
+  command.add_option("--priority", change.priority, "Leadership moves to the highest; 1 at first")
+      ->check(CLI::Range(0, consensus::kMaxPriority));
+  return command.add_flag_callback(
+      "--non-voting", [&] { change.is_voting = false; },
+      "The node serves only reads and consumers");
 }
 
 CLI::Option* add_hosts_option(CLI::App& command, ClusterOptions& options) {
@@ -251,7 +257,7 @@ void add_membership_commands(CLI::App& cluster, Arguments& arguments) {
       ->each([&](const std::string& host) { addition.host = parse_host(host); });
   add->add_option("--upstream", addition.upstream, "The standby to cascade from")
       ->type_name("NAME");
-  add_zone_option(*add, addition.zone);
+  add_member_options(*add, addition.properties);
   add->callback([&] { add_node(arguments.path, addition); });
 
   CLI::App* alter =
@@ -259,8 +265,14 @@ void add_membership_commands(CLI::App& cluster, Arguments& arguments) {
   alter->add_option("--node", arguments.node_name, "The node to change")
       ->required()
       ->type_name("[CLUSTER/]NAME");
-  add_zone_option(*alter, arguments.zone)->required();
-  alter->callback([&] { alter_node(arguments.path, arguments.node_name, arguments.zone); });
+  CLI::App* changes = alter->add_option_group("changes")->require_option(1, 0);
+  CLI::Option* non_voting = add_member_options(*changes, arguments.change);
+  changes
+      ->add_flag_callback(
+          "--voting", [&] { arguments.change.is_voting = true; },
+          "The node votes once it has caught up")
+      ->excludes(non_voting);
+  alter->callback([&] { alter_node(arguments.path, arguments.node_name, arguments.change); });
 
   CLI::App* remove = add_cluster_command(cluster, arguments, "remove-node",
                                          "Remove a node from a running cluster");

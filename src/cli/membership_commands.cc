@@ -68,12 +68,16 @@ SqlConnection connect_to_primary(const Nodes& cluster) {
 }
 
 void demote_primary(const Path& data_directory, const Nodes& cluster, const NodeLayout& node) {
-  const Nodes standbys = select_by_role(cluster, {"standby"});
+  Nodes standbys = select_by_role(cluster, {"standby"});
   const Json status = fetch_status(cluster);
+  std::erase_if(standbys, [&](const NodeLayout& standby) {
+    return get_node_entry(status, standby)["is_voter"] == false;
+  });
   // A standby with a full disk refuses the promotion itself, unless the primary's is full too.
   const auto successor = std::ranges::min_element(standbys, {}, [&](const NodeLayout& standby) {
     const Json& entry = get_node_entry(status, standby);
-    return std::pair(has_problem(entry, "disk_full"), entry["lag_bytes"] > kMaxHealthyLag);
+    return std::tuple(has_problem(entry, "disk_full"), entry["lag_bytes"] > kMaxHealthyLag,
+                      -entry.value("priority", consensus::kDefaultPriority));
   });
   if (standbys.empty()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
@@ -149,16 +153,46 @@ Members fetch_members(SqlConnection& primary) {
   return members;
 }
 
+// Calls `function` with `arguments`, and with the fields of `change` that are set as named ones.
+void call_with_change(SqlConnection& primary, std::string_view function,
+                      std::vector<std::string> arguments, const consensus::MemberChange& change) {
+  std::vector<std::string> placeholders;
+  while (placeholders.size() < arguments.size()) {
+    placeholders.push_back(fmt::format("${}", placeholders.size() + 1));
+  }
+  const auto add_argument = [&](std::string_view name, const auto& value) {
+    if (value) {
+      arguments.push_back(fmt::format("{}", *value));
+      placeholders.push_back(fmt::format("{} => ${}", name, arguments.size()));
+    }
+  };
+  add_argument("zone", change.zone);
+  add_argument("is_voting", change.is_voting);
+  add_argument("priority", change.priority);
+  primary.execute_query(
+      fmt::format("SELECT {}({})", function, fmt::join(placeholders, ", ")).c_str(), arguments);
+}
+
 // A primary of an earlier release would report only an unknown function.
-void check_zone_support(SqlConnection& primary) {
-  if (const int version =
-          std::stoi(primary.execute_query("SELECT walshift_cluster_version()")[0][0]);
-      version < static_cast<int>(kFormatVersion4)) {
+void check_version_4(SqlConnection& primary) {
+  const int version = std::stoi(primary.execute_query("SELECT walshift_cluster_version()")[0][0]);
+  if (std::cmp_less(version, kFormatVersion4)) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "zones need cluster version {}, but the cluster has version {}", kFormatVersion4,
-                version)
+                "zones, priorities and non-voters need cluster version {}, but the cluster has "
+                "version {}",
+                kFormatVersion4, version)
         .with_hint("Upgrade every member with walshift cluster restart.");
   }
+}
+
+void wait_for_vote(const Nodes& cluster, const NodeLayout& node) {
+  wait_until(
+      [&] {
+        SqlConnection primary = connect_to_primary(cluster);
+        const consensus::Membership membership = fetch_members(primary).membership;
+        return membership.get_member(node.configuration.node_name).has_vote();
+      },
+      node.get_qualified_name() + " to get its vote");
 }
 
 // A node with an empty disk has only its configuration file to find the other members.
@@ -176,17 +210,20 @@ void save_members(Nodes cluster, const Members& members) {
   }
 }
 
-// Returns the first peer port of the cluster's range that no member uses.
-uint16_t choose_peer_port(const NodeLayout& node, const Members& members) {
+// Returns the first peer port of the cluster's range that no member uses, or else none on `host`.
+uint16_t choose_peer_port(const NodeLayout& node, const Members& members, const std::string& host) {
   const int first_port = node.read_base_port() + get_port_offset(PortKind::kPeer);
-  for (int port = first_port; port < first_port + kMaxNodeCount; ++port) {
-    if (std::ranges::none_of(members.entries, [&](const MemberConfiguration& member) {
-          return runtime::parse_address(member.peer_address).port == port;
-        })) {
-      return port;
+  for (const bool ignores_other_hosts : {false, true}) {
+    for (int port = first_port; port < first_port + kMaxNodeCount; ++port) {
+      if (std::ranges::none_of(members.entries, [&](const MemberConfiguration& member) {
+            const runtime::Address address = runtime::parse_address(member.peer_address);
+            return address.port == port && (address.host == host || !ignores_other_hosts);
+          })) {
+        return port;
+      }
     }
   }
-  throw Error(sql_state::kProgramLimitExceeded, "{} has ports for at most {} nodes",
+  throw Error(sql_state::kProgramLimitExceeded, "{} has ports for at most {} nodes on a host",
               node.configuration.cluster_name, kMaxNodeCount)
       .with_hint("Remove a node first.");
 }
@@ -359,8 +396,11 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
   }
 
   SqlConnection primary = connect_to_primary(cluster);
-  if (!addition.zone.empty()) {
-    check_zone_support(primary);
+  const consensus::MemberChange& properties = addition.properties;
+  const bool has_properties = properties.zone || properties.is_voting || properties.priority;
+  const bool is_voting = properties.is_voting.value_or(true);
+  if (has_properties) {
+    check_version_4(primary);
   }
   const Members members = fetch_members(primary);
   // A started node gets its vote also if this command is interrupted. The marker keeps a repeated
@@ -369,29 +409,30 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
     return first_node.configuration_path.parent_path() / (member.name + ".adding");
   };
   std::optional<MemberConfiguration> unfinished_member = members.learner;
-  if (!unfinished_member && addition.host.empty() &&
-      exists(get_marker_path(members.entries.back()))) {
-    unfinished_member = members.entries.back();
+  const MemberConfiguration& last_member = members.entries.back();
+  const bool lacks_file = members.membership.has_non_voter(last_member.id) && !is_voting &&
+                          !exists(make_node_layout(first_node, last_member).configuration_path);
+  if (!unfinished_member &&
+      (lacks_file || (addition.host.empty() && exists(get_marker_path(last_member))))) {
+    unfinished_member = last_member;
   }
   MemberConfiguration member = unfinished_member.value_or(MemberConfiguration{});
   if (!unfinished_member) {
     member.id = std::stoul(primary.execute_query("SELECT walshift_next_node_id()")[0][0]);
     member.name = choose_node_name(members.entries.back(), member.id);
-    member.peer_address = runtime::format_address({host, choose_peer_port(first_node, members)});
-    std::vector<std::string> arguments{std::to_string(member.id), member.name, member.peer_address,
-                                       addition.upstream};
-    if (!addition.zone.empty()) {  // A primary of an earlier release has no such parameter.
-      arguments.push_back(addition.zone);
-    }
-    primary.execute_query(addition.zone.empty() ? "SELECT walshift_add_node($1, $2, $3, $4)"
-                                                : "SELECT walshift_add_node($1, $2, $3, $4, $5)",
-                          arguments);
+    member.peer_address =
+        runtime::format_address({host, choose_peer_port(first_node, members, host)});
+    call_with_change(
+        primary, "walshift_add_node",
+        {std::to_string(member.id), member.name, member.peer_address, addition.upstream},
+        addition.properties);
   } else if (runtime::parse_address(member.peer_address).host != host) {
     throw Error(sql_state::kObjectInUse, "{} at {} is still being added", member.name,
                 member.peer_address)
         .with_hint("Start that node and let it catch up, or remove it.");
-  } else if (!addition.zone.empty()) {
-    primary.execute_query("SELECT walshift_alter_node($1, $2)", {member.name, addition.zone});
+  } else if (has_properties || members.membership.has_non_voter(member.id)) {
+    call_with_change(primary, "walshift_alter_node", {member.name},
+                     {properties.zone, is_voting, properties.priority});
   }
 
   const NodeLayout node = make_node_layout(first_node, member);
@@ -403,35 +444,56 @@ void add_node(const Path& data_directory, const NodeAddition& addition) {
   save_members(cluster, fetch_members(primary));
   if (!addition.host.empty()) {
     fmt::print(
-        "{} is a learner, and gets its vote when it has caught up.\n"
+        "{} is a {}.\n"
         "Copy \"{}\", without node directories, to every host, and run on {}:\n"
         "  walshift cluster up --data-directory DIRECTORY --host {}\n",
-        node.get_qualified_name(), node.configuration_path.parent_path().native(), host, host);
+        node.get_qualified_name(),
+        is_voting ? "learner, and gets its vote when it has caught up" : "non-voter",
+        node.configuration_path.parent_path().native(), host, host);
     return;
   }
   write_file_atomically(get_marker_path(member), "");
   start_node(cluster, node, lock);
-  wait_until(
-      [&] {
-        primary = connect_to_primary(cluster);
-        return fetch_members(primary).membership.has_voter(member.id);
-      },
-      node.get_qualified_name() + " to get its vote");
+  if (is_voting) {
+    wait_for_vote(cluster, node);
+  }
   std::filesystem::remove(get_marker_path(member));
-  fmt::print("{} is a voter.\n", node.get_qualified_name());
+  fmt::print("{} is a {}.\n", node.get_qualified_name(), is_voting ? "voter" : "non-voter");
 }
 
-void alter_node(const Path& data_directory, std::string_view node_name, const std::string& zone) {
+void alter_node(const Path& data_directory, std::string_view node_name,
+                const consensus::MemberChange& change) {
   const NodeLayout node = select_one_node(data_directory, node_name);
-  const DirectoryLock lock(data_directory);
   const Nodes cluster = select_cluster_members(load_nodes(data_directory), {node});
   check_file_owners(cluster);
-  SqlConnection primary = connect_to_primary(cluster);
-  check_zone_support(primary);
-  primary.execute_query("SELECT walshift_alter_node($1, $2)", {node.configuration.node_name, zone});
-  save_members(cluster, fetch_members(primary));
-  fmt::print("{} is in zone {}. The cluster {}.\n", node.get_qualified_name(), zone,
+  SqlConnection primary = change.is_voting == false
+                              ? reserve_standby(data_directory, cluster, node, check_version_4)
+                              : connect_to_primary(cluster);
+  check_version_4(primary);
+  call_with_change(primary, "walshift_alter_node", {node.configuration.node_name}, change);
+  if (change.zone) {
+    const DirectoryLock lock(data_directory);
+    save_members(select_cluster_members(load_nodes(data_directory), {node}),
+                 fetch_members(primary));
+  }
+  if (change.is_voting == true && is_replicating(get_node_entry(fetch_status({node}), node))) {
+    wait_for_vote(cluster, node);
+  }
+  fmt::print("{} is altered. The cluster {}.\n", node.get_qualified_name(),
              format_fault_tolerance(fetch_status(cluster)["clusters"][0]));
+}
+
+void remove_absent_nodes(const Path& data_directory, const NodeLayout& node) {
+  const Nodes cluster = select_cluster_members(load_nodes(data_directory), {node});
+  SqlConnection primary = connect_to_primary({node});
+  const Json entries = fetch_status(cluster)["clusters"][0]["nodes"];
+  for (const MemberConfiguration& member : fetch_members(primary).entries) {
+    if (const Json* entry = find_by_name(entries, member.name);
+        entry == nullptr || (*entry)["role"] == "down") {
+      remove_member(data_directory, primary, node, member.name);
+      fmt::print("{} is removed.\n", member.name);
+    }
+  }
 }
 
 void remove_node(const Path& data_directory, std::string_view node_name) {

@@ -10,12 +10,16 @@ struct NodeAddition {
   std::string cluster_name;  // May be empty if there is one cluster.
   std::string host;          // Empty for this machine, on which the node is also started.
   std::string upstream;      // Empty for the primary.
-  std::string zone;          // Empty if the cluster has no zones.
+  consensus::MemberChange properties;
 };
 
 void add_node(const Path& data_directory, const NodeAddition& addition);
-void alter_node(const Path& data_directory, std::string_view node_name, const std::string& zone);
+void alter_node(const Path& data_directory, std::string_view node_name,
+                const consensus::MemberChange& change);
 void remove_node(const Path& data_directory, std::string_view node_name);
+
+// Removes every member of the cluster of `node` that does not answer.
+void remove_absent_nodes(const Path& data_directory, const NodeLayout& node);
 
 // Restarts the selected nodes that run on this machine, with this program's binary.
 void restart_cluster(const Path& data_directory, std::string_view node_name, std::string_view host);

@@ -43,7 +43,8 @@ std::string format_detail(const Json& node) {
   if (const size_t count = node.value("slot_count", size_t{0}); count > names.size()) {
     names.push_back(fmt::format("and {} more", count - names.size()));
   }
-  return names.empty() ? "-" : fmt::format("slots: {}", fmt::join(names, ", "));
+  return names.empty() ? (is_non_voter(node) ? "non-voter" : "-")
+                       : fmt::format("slots: {}", fmt::join(names, ", "));
 }
 
 // Returns 0 if no node has a zone.
@@ -109,8 +110,9 @@ std::string format_fault_tolerance(const Json& cluster) {
   }
   std::string text = cluster["survives_zone_loss"] == true ? "survives the loss of any zone"
                                                            : "does not survive the loss of a zone";
-  if (std::ranges::any_of(cluster["nodes"],
-                          [](const Json& node) { return node["zone"].is_null(); })) {
+  if (std::ranges::any_of(cluster["nodes"], [](const Json& node) {
+        return node["zone"].is_null() && !is_non_voter(node);
+      })) {
     text += ", because not every node has a zone";
   }
   if (!failures.empty()) {

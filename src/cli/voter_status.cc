@@ -41,10 +41,13 @@ Json get_newest_members(const Json& nodes) {
 consensus::Member make_counted_member(NodeId id, std::string name, std::string_view state,
                                       std::string zone) {
   using enum consensus::VotingState;
-  const bool is_voter = state == "voter" || state == "leaving" || state == "demoting";
+  const bool is_voter =
+      state == "voter" || state == "leaving" || state == "demoting" || state == "retiring";
   return {.id = id,
           .name = std::move(name),
-          .state = is_voter ? kVoter : kLearner,
+          .state = is_voter               ? kVoter
+                   : state == "non-voter" ? kNonVoter
+                                          : kLearner,
           .zone = std::move(zone)};
 }
 
@@ -66,6 +69,7 @@ void add_fault_tolerance(Json& cluster) {
     node["is_voter"] = member != membership.members.end() && member->has_vote();
     if (const Json* report = find_by_name(members, name)) {
       node["zone"] = report->value("zone", Json());
+      node["priority"] = report->value("priority", consensus::kDefaultPriority);
       node["state"] = (*report)["state"];
     }
     if (node["role"] == "primary" && member != membership.members.end()) {

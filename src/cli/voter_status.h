@@ -17,11 +17,13 @@ consensus::Member make_counted_member(NodeId id, std::string name, std::string_v
 // Returns whether the nodes for which `is_included` holds could elect a primary.
 bool can_elect(const Json& cluster, const std::function<bool(const Json& node)>& is_included);
 
-// Sets "zone", "state" and "is_voter" of each node, and the failures that would stop writes.
+// Sets "zone", "priority", "state" and "is_voter" of each node, and the failures that would stop
+// writes.
 void add_fault_tolerance(Json& cluster);
 
 // For a node that add_fault_tolerance has described.
 bool is_demoted(const Json& node);
+inline bool is_non_voter(const Json& node) { return node.value("state", "") == "non-voter"; }
 
 // Returns the zone that has all running voters, if the cluster's commits need two zones.
 std::optional<std::string> find_only_running_zone(const Json& cluster);

@@ -9,6 +9,7 @@
 #include "consensus/member_state.h"
 #include "consensus/membership_policy.h"
 #include "consensus/messages.h"
+#include "consensus/priority.h"
 #include "consensus/quorum.h"
 #include "consensus/replay_progress.h"
 #include "consensus/topology.h"
@@ -22,8 +23,7 @@ inline constexpr uint64_t kMinBacklogSize = uint64_t{256} << 10;
 
 struct Configuration {
   NodeId node_id = kNoNode;
-  // Includes this node, and applies until the log has a membership record. Lower ids stand for
-  // election earlier.
+  // Includes this node, and applies until the log has a membership record.
   std::vector<Member> initial_members;
   Duration heartbeat_interval = 100ms;  // A lease lasts three intervals.
   Duration election_timeout = 1200ms;   // At least the lease duration.
@@ -159,7 +159,7 @@ class Consensus {
   // member is a learner until it has caught up. `id` must be a member.
   void add_member(const Member& member, TimePoint now);
   void remove_member(NodeId id, TimePoint now);
-  void change_zone(NodeId id, const std::string& zone, TimePoint now);
+  void alter_member(NodeId id, const MemberChange& change, TimePoint now);
 
   // Returns the node to stream WAL from, or kNoNode.
   NodeId get_upstream_id() const;
@@ -361,6 +361,7 @@ class Consensus {
   void process_message(MemberState& sender, const Resignation& resignation, TimePoint now);
   bool try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat, TimePoint now);
   void send_acknowledgment();
+  bool is_fit_to_lead() const;
 
   const Configuration configuration_;
   Environment& environment_;
@@ -393,6 +394,7 @@ class Consensus {
   TimePoint timer_deadline_;
 
   TimePoint started_at_;  // Or when the node found that it has resumed from a snapshot.
+  PriorityClaim priority_claim_{started_at_};
   bool is_voter_ = false;
   // Nothing shows whether the disk is current, so the node votes only as can_vote_for allows.
   bool is_provisional_voter_ = false;

@@ -93,7 +93,8 @@ bool Consensus::can_standbys_elect(TimePoint now) const {
 bool Consensus::are_standby_links_lossless() const {
   size_t lossless_count = 0;
   for (const auto& [id, member] : members_) {
-    if (id != configuration_.node_id && id != primary_id_ && member.is_connected) {
+    if (id != configuration_.node_id && id != primary_id_ && member.is_connected &&
+        !announced_membership_.has_non_voter(id)) {
       if (environment_.get_link_quality(id) != LinkQuality::kLossless) {
         return false;
       }

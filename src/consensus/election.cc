@@ -8,14 +8,17 @@ void Consensus::schedule_election(TimePoint earliest_time) {
   // A member without a vote stands too, but last, because it may have the only log that can win.
   // Voters with cold caches follow the warm ones, and then those that would refuse or delay writes.
   const NodeId node_id = configuration_.node_id;
-  const auto lower_id_count = std::ranges::count_if(
-      membership_.members, [&](const Member& member) { return member.id < node_id; });
+  const auto earlier_count = std::ranges::count_if(membership_.members, [&](const Member& member) {
+    return !member.is_non_voter() && stands_earlier(membership_, member.id, node_id);
+  });
   const bool has_replay_backlog =
       commit_lsn_ > environment_.get_replay_progress().applied_lsn + kReplayLagMargin;
   const int round = environment_.is_disk_full() || has_replay_backlog ? 2
                     : has_cold_caches_                                ? 1
                                                                       : 0;
-  const auto rank = lower_id_count + round * std::ssize(membership_.members);
+  const auto rank =
+      earlier_count +
+      round * std::ranges::count_if(membership_.members, std::not_fn(&Member::is_non_voter));
   timer_deadline_ = std::max(earliest_time, primary_timeout_at_) +
                     (membership_.has_voter(node_id) ? rank * configuration_.heartbeat_interval / 10
                                                     : get_lease_duration());
@@ -64,7 +67,11 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
 }
 
 void Consensus::count_votes(TimePoint now) {
-  if (!can_be_elected_ || !can_vote_for(environment_.get_insert_position())) {
+  // Until the record that took its vote commits, a non-voter can have the only log that wins. It
+  // always sends pre-votes, because a later record can make a rebooted peer wait for its log end.
+  const bool is_excluded =
+      membership_.has_non_voter(configuration_.node_id) && is_membership_committed();
+  if (is_excluded || !can_be_elected_ || !can_vote_for(environment_.get_insert_position())) {
     return;
   }
   // Votes expire, so that a voter that loses its disk knows when they can no longer be counted.
@@ -123,7 +130,8 @@ bool Consensus::decide_pre_vote(NodeId candidate_id, const VoteRequest& request,
   // With one of four nodes down an election needs every vote, so two candidates always split it.
   // The worse one defers, but once only, because the other may be unable to reach a quorum.
   const bool is_candidate_preferred =
-      !pre_vote_started_at_ || request.log_end > log_end || candidate_id < configuration_.node_id;
+      !pre_vote_started_at_ || request.log_end > log_end ||
+      stands_earlier(membership_, candidate_id, configuration_.node_id);
   if (is_candidate_preferred && deferred_term_ < request.term) {
     deferred_term_ = request.term;
     pre_vote_started_at_.reset();

@@ -44,6 +44,9 @@ void Consensus::continue_forced_start(TimePoint now) {
     state_.term = get_next_epoch_term(state_.term);
   }
   become_forced_primary(now);
+  if (membership_.has_non_voter(configuration_.node_id)) {
+    append_membership(membership_.make_only_voter(configuration_.node_id), now);
+  }
 }
 
 // Until an election quorum has recovered, a forced primary never steps down for lack of peers, and
@@ -123,7 +126,8 @@ bool Consensus::is_in_conflicting_history(wal::LogPosition position) const {
 // term histories would miss that. This state is durable for the same reason.
 bool Consensus::detect_unrelated_log(const Membership& peer_membership, TimePoint now) {
   const auto is_unknown_voter = [&](const Member& member) {
-    return member.id > membership_.highest_id && member.state != VotingState::kLearner;
+    return member.id > membership_.highest_id && member.state != VotingState::kLearner &&
+           !member.is_non_voter();
   };
   if (state_.is_recovering || !is_only_voter() || peer_membership.version == 0 ||
       std::ranges::none_of(peer_membership.members, is_unknown_voter)) {

@@ -22,6 +22,23 @@ void check_name(std::string_view subject, std::string_view name) {
   }
 }
 
+void check_priority(const Member& member) {
+  if (member.priority < 0 || member.priority > kMaxPriority) {
+    throw Error(sql_state::kInvalidParameterValue, "priority {} is not between 0 and {}",
+                member.priority, kMaxPriority);
+  }
+}
+
+void check_zone_of_new_voter(const Membership& membership, const Member& member) {
+  for (const Member& other : membership.members) {
+    if (member.zone.empty() && !other.zone.empty() && !other.is_non_voter()) {
+      throw Error(sql_state::kInvalidParameterValue,
+                  R"(member "{}" needs a zone, because member "{}" has the zone "{}")", member.name,
+                  other.name, other.zone);
+    }
+  }
+}
+
 Membership make_next_version(Membership membership) {
   ++membership.version;
   return membership;
@@ -52,6 +69,10 @@ std::string_view get_voting_state_name(VotingState state) {
       return "demoting";
     case VotingState::kDemoted:
       return "demoted";
+    case VotingState::kRetiring:
+      return "retiring";
+    case VotingState::kNonVoter:
+      return "non-voter";
   }
   return "unknown";
 }
@@ -74,6 +95,11 @@ bool Membership::has_voter(NodeId id) const {
   return member != nullptr && member->is_in(VoterSet::kNew);
 }
 
+bool Membership::has_non_voter(NodeId id) const {
+  const Member* member = find_member(id);
+  return member != nullptr && member->is_non_voter();
+}
+
 bool Membership::is_joint() const {
   return std::ranges::any_of(members, [](const Member& member) {
     return member.is_in(VoterSet::kOld) != member.is_in(VoterSet::kNew) || member.previous_zone;
@@ -82,22 +108,19 @@ bool Membership::is_joint() const {
 
 FormatVersion Membership::get_required_version() const {
   const auto needs_version_4 = [](const Member& member) {
-    return !member.zone.empty() || !is_defined(member.state, kFormatVersion1);
+    return !member.zone.empty() || member.priority != kDefaultPriority ||
+           !is_defined(member.state, kFormatVersion1);
   };
   return std::ranges::any_of(members, needs_version_4) ? kFormatVersion4 : kFormatVersion1;
 }
 
 Membership Membership::add_learner(Member member) const {
   check_name("member name", member.name);
+  check_priority(member);
   for (const Member& other : members) {
     if (other.name == member.name || other.peer_address == member.peer_address) {
       throw Error(sql_state::kDuplicateObject, "member \"{}\" at {} has the same name or address",
                   other.name, other.peer_address);
-    }
-    if (member.zone.empty() && !other.zone.empty()) {
-      throw Error(sql_state::kInvalidParameterValue,
-                  R"(member "{}" needs a zone, because member "{}" has the zone "{}")", member.name,
-                  other.name, other.zone);
     }
   }
   if (member.id != highest_id + 1) {
@@ -114,7 +137,10 @@ Membership Membership::add_learner(Member member) const {
   }
   Membership next = make_next_version(*this);
   next.highest_id = member.id;
-  member.state = VotingState::kLearner;
+  if (!member.is_non_voter()) {
+    check_zone_of_new_voter(*this, member);
+    member.state = VotingState::kLearner;
+  }
   next.members.push_back(std::move(member));
   return next;
 }
@@ -147,13 +173,33 @@ Membership Membership::begin_removal(NodeId id) const {
   return next;
 }
 
-Membership Membership::begin_zone_change(NodeId id, std::string zone) const {
+Membership Membership::begin_change(NodeId id, const MemberChange& change) const {
   Membership next = make_next_version(*this);
   Member& member = get_mutable_member(next, id);
-  if (member.has_vote()) {
-    member.previous_zone = member.zone;
+  member.priority = change.priority.value_or(member.priority);
+  check_priority(member);
+  if (change.zone && change.zone != member.zone) {
+    if (member.has_vote()) {
+      member.previous_zone = member.zone;
+    }
+    member.zone = *change.zone;
   }
-  member.zone = std::move(zone);
+  if (change.is_voting == false) {
+    member.state = member.has_vote() ? VotingState::kRetiring : VotingState::kNonVoter;
+  } else if (change.is_voting && member.is_non_voter()) {
+    check_zone_of_new_voter(*this, member);
+    member.state = VotingState::kLearner;
+  }
+  return next;
+}
+
+Membership Membership::make_only_voter(NodeId id) const {
+  Membership next = finish_change();
+  for (Member& member : next.members) {
+    member.state = member.is_non_voter() ? member.state : VotingState::kLearner;
+  }
+  get_mutable_member(next, id).state = VotingState::kVoter;
+  get_mutable_member(next, id).upstream = kNoNode;
   return next;
 }
 
@@ -167,6 +213,8 @@ Membership Membership::finish_change() const {
       get_mutable_member(next, member.id).state = VotingState::kVoter;
     } else if (member.state == VotingState::kDemoting) {
       get_mutable_member(next, member.id).state = VotingState::kDemoted;
+    } else if (member.state == VotingState::kRetiring) {
+      get_mutable_member(next, member.id).state = VotingState::kNonVoter;
     }
   }
   return next;
@@ -201,6 +249,9 @@ std::string format_membership(const Membership& membership) {
                       member.zone);
     } else if (!member.zone.empty()) {
       text += fmt::format(" [{}]", member.zone);
+    }
+    if (member.priority != kDefaultPriority) {
+      text += fmt::format(" priority {}", member.priority);
     }
     if (member.state != VotingState::kVoter) {
       text += fmt::format(" ({})", get_voting_state_name(member.state));

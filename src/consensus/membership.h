@@ -13,6 +13,7 @@ namespace walshift::consensus {
 
 inline constexpr size_t kMaxMemberCount = 16;
 inline constexpr int32_t kDefaultPriority = 1;
+inline constexpr int32_t kMaxPriority = 1000;
 
 // The two differ only in a joint membership.
 enum class VoterSet { kOld, kNew };
@@ -24,10 +25,12 @@ enum class VotingState : uint8_t {
   kLeaving,   // In the old set of voters only.
   kDemoting,  // The same, but it stays a member.
   kDemoted,   // A voter that was absent for long. It is like a learner, but its zone counts (I10).
+  kRetiring,  // In the old set of voters only, and then a non-voter.
+  kNonVoter,  // Like a learner that is never promoted.
 };
 
 constexpr bool is_defined(VotingState state, FormatVersion version) {
-  return state <= (version < kFormatVersion4 ? VotingState::kLeaving : VotingState::kDemoted);
+  return state <= (version < kFormatVersion4 ? VotingState::kLeaving : VotingState::kNonVoter);
 }
 
 std::string_view get_voting_state_name(VotingState state);
@@ -40,7 +43,7 @@ struct Member {
   VotingState state = VotingState::kVoter;
   std::string zone;                          // Empty if it has none.
   std::optional<std::string> previous_zone;  // Its zone in the old set, while the zone changes.
-  int32_t priority = kDefaultPriority;
+  int32_t priority = kDefaultPriority;       // Leadership moves to the highest (priority.h).
 
   bool operator==(const Member&) const = default;
   auto get_fields() {
@@ -51,12 +54,21 @@ struct Member {
   bool is_in(VoterSet set) const {
     using enum VotingState;
     return state == kVoter ||
-           (set == VoterSet::kNew ? state == kJoining : state == kLeaving || state == kDemoting);
+           (set == VoterSet::kNew ? state == kJoining
+                                  : state == kLeaving || state == kDemoting || state == kRetiring);
   }
   bool has_vote() const { return is_in(VoterSet::kOld) || is_in(VoterSet::kNew); }
+  bool is_non_voter() const { return state == VotingState::kNonVoter; }
   std::string_view get_zone(VoterSet set) const {
     return set == VoterSet::kOld && previous_zone ? *previous_zone : zone;
   }
+};
+
+// What an operator changes about a member. An empty field stays as it is.
+struct MemberChange {
+  std::optional<std::string> zone;
+  std::optional<bool> is_voting;
+  std::optional<int32_t> priority;
 };
 
 // The payload of a membership record. While a voter joins, leaves or changes its zone, the
@@ -82,6 +94,7 @@ struct Membership {
 
   // Returns whether `id` is in the new set of voters.
   bool has_voter(NodeId id) const;
+  bool has_non_voter(NodeId id) const;
   bool has_removed(NodeId id) const { return std::ranges::count(removed_ids, id) > 0; }
   bool is_joint() const;
 
@@ -90,15 +103,18 @@ struct Membership {
 
   // These return the next membership.
 
-  // Throws 22023, 42602, 42710 or 54000 unless `member` can be added.
+  // Throws 22023, 42602, 42710 or 54000 unless `member` can be added. A non-voter stays one.
   Membership add_learner(Member member) const;
   Membership begin_promotion(NodeId id) const;  // Of a learner or a demoted voter.
   Membership begin_demotion(NodeId id) const;
   // A member without a vote is removed at once. Members that cascade from `id` inherit its
   // upstream.
   Membership begin_removal(NodeId id) const;
-  Membership begin_zone_change(NodeId id, std::string zone) const;
+  // Throws 22023. A non-voter that is to vote becomes a learner.
+  Membership begin_change(NodeId id, const MemberChange& change) const;
   Membership finish_change() const;
+  // The other members, apart from non-voters, become learners. Only a forced primary may do that.
+  Membership make_only_voter(NodeId id) const;
 };
 
 // Returns `text` in lower case, so that two spellings of one zone do not count as two zones. Throws

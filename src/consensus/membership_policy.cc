@@ -75,7 +75,7 @@ bool MembershipPolicy::has_caught_up(const MemberState& peer) const {
 
 std::optional<Membership> MembershipPolicy::find_promotion() const {
   for (const Member& member : membership.members) {
-    if (member.has_vote() || !has_caught_up(states.at(member.id))) {
+    if (member.has_vote() || member.is_non_voter() || !has_caught_up(states.at(member.id))) {
       continue;
     }
     // A voter without a zone would end the rule of two zones, which only an operator may do (I10).

@@ -35,6 +35,7 @@ void Consensus::step_down(TimePoint now) {
     return;
   }
   environment_.end_term();
+  priority_claim_.record_step_down(now);
   lease_expiry_ = kNever;
   environment_.publish_lease_expiry(lease_expiry_);
   primary_id_ = kNoNode;

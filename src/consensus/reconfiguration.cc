@@ -103,22 +103,27 @@ void Consensus::remove_member(NodeId id, TimePoint now) {
   append_membership(next, now);
 }
 
-void Consensus::change_zone(NodeId id, const std::string& zone, TimePoint now) {
-  const Member& member = *membership_.find_member(id);
-  if (member.zone != zone) {
-    const Membership next = membership_.begin_zone_change(id, zone);
+void Consensus::alter_member(NodeId id, const MemberChange& change, TimePoint now) {
+  const std::string& name = membership_.find_member(id)->name;
+  if (id == configuration_.node_id && change.is_voting == false) {
+    throw Error(sql_state::kObjectInUse, "cannot make member \"{}\" a non-voter: it is the primary",
+                name)
+        .with_hint("Switch over to another node first.");
+  }
+  const Membership next = membership_.begin_change(id, change);
+  if (next.members != membership_.members) {
     check_cluster_version(next);
-    get_membership_policy(now).check_change(
-        next, fmt::format(R"(move member "{}" to zone "{}")", member.name, zone));
+    get_membership_policy(now).check_change(next, fmt::format("alter member \"{}\"", name));
     append_membership(next, now);
   }
 }
 
 void Consensus::check_cluster_version(const Membership& next) const {
   if (cluster_version_ < next.get_required_version()) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "zones need cluster version {}, but the cluster has version {}",
-                next.get_required_version(), cluster_version_)
+    throw Error(
+        sql_state::kObjectNotInPrerequisiteState,
+        "zones, priorities and non-voters need cluster version {}, but the cluster has version {}",
+        next.get_required_version(), cluster_version_)
         .with_hint("Upgrade and start every member, or remove those that are lost.");
   }
 }
@@ -162,7 +167,8 @@ void Consensus::raise_cluster_version() {
   for (const auto& [id, peer] : members_) {
     if (peer.is_connected) {
       version = std::min(version, peer.version);
-    } else if (id != configuration_.node_id && membership_.find_member(id) != nullptr) {
+    } else if (id != configuration_.node_id && membership_.find_member(id) != nullptr &&
+               !membership_.has_non_voter(id)) {
       version = kFormatVersion1;
     }
   }

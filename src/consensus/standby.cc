@@ -32,6 +32,7 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
       sender.is_connected ? now + configuration_.election_timeout : granted_lease_expiry_;
   is_upstream_lagging_ = heartbeat.is_upstream_lagging;
   is_primary_disk_full_ = heartbeat.has_full_disk;
+  const bool is_fit = is_fit_to_lead();
   are_commits_stalled_ =
       heartbeat.commit_lsn == heartbeat_commit_lsn_ && heartbeat.commit_lsn < heartbeat_end_lsn_;
   heartbeat_commit_lsn_ = heartbeat.commit_lsn;
@@ -52,6 +53,17 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
     }
   }
   send_acknowledgment();
+  if (priority_claim_.should_request(announced_membership_, configuration_.node_id, primary_id_,
+                                     is_fit, now)) {
+    request_leadership();
+  }
+}
+
+// The node must have applied the commits of the previous heartbeat.
+bool Consensus::is_fit_to_lead() const {
+  return is_voter_ && can_be_elected_ && !declines_leadership_ && !has_slow_reads_ &&
+         !has_cold_caches_ && !has_lossy_primary_link_ && !environment_.is_disk_full() &&
+         environment_.get_replay_progress().applied_lsn >= heartbeat_commit_lsn_;
 }
 
 bool Consensus::try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat, TimePoint now) {

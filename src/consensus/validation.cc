@@ -29,6 +29,10 @@ void validate_membership(const Membership& membership) {
   }
   NodeId previous_id = kNoNode;
   for (const Member& member : membership.members) {
+    if (member.priority < 0) {
+      throw Error(sql_state::kProtocolViolation, "member id {} has the negative priority {}",
+                  member.id, member.priority);
+    }
     if (member.id <= std::exchange(previous_id, member.id)) {
       throw Error(sql_state::kProtocolViolation,
                   "the ids of membership version {} do not ascend at id {}", membership.version,

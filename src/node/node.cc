@@ -25,7 +25,12 @@ bool can_recover_from_peers(const NodeOptions& options) {
   try {
     const auto history = wal::TermHistory::load(get_wal_directory(options.directory));
     if (const auto& records = history.get_memberships(); !records.empty()) {
-      member_count = consensus::decode_membership(records.back().payload).members.size();
+      const consensus::Membership membership = consensus::decode_membership(records.back().payload);
+      if (membership.has_non_voter(options.replication.node_id)) {
+        return true;
+      }
+      member_count =
+          std::ranges::count_if(membership.members, std::not_fn(&consensus::Member::is_non_voter));
     }
   } catch (const Error& error) {
     log_warning("{}; assuming the configured members", error.what());
@@ -225,7 +230,8 @@ Role Node::get_role() const {
     return Role::kPrimary;
   }
   if (has_checksum_failure() || replicator_.is_reseeding() ||
-      (slot_service_.lacks_slot_wal() && !slot_service_.is_waiting_for_members())) {
+      (!replicator_.is_non_voter() && slot_service_.lacks_slot_wal() &&
+       !slot_service_.is_waiting_for_members())) {
     return Role::kRecovering;
   }
   const Lsn required_lsn =
@@ -301,6 +307,11 @@ bool Node::would_promotion_stop_writes() const {
 }
 
 void Node::check_promotion() const {
+  if (replicator_.is_non_voter()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot promote this node: it is a non-voter")
+        .with_hint("Give it a vote with walshift cluster alter-node --voting.");
+  }
   if (would_promotion_stop_writes()) {
     throw Error(sql_state::kDiskFull, "cannot promote this node: the disk of \"{}\" is full",
                 options_.directory.native());

@@ -67,6 +67,12 @@ void check_client_connection(const runtime::Transport& client) {
       .mark_fatal();
 }
 
+Error make_missing_wal_error(std::string_view name) {
+  return Error(sql_state::kCannotConnectNow, "this node lacks WAL of replication slot \"{}\"", name)
+      .with_hint("Start the consumer again, on another node.")
+      .mark_fatal();
+}
+
 }  // namespace
 
 // Shared with the state machine, because the session can stop waiting first.
@@ -594,7 +600,7 @@ void SlotService::expire_reader_holds_unlocked(bool is_disk_short) {
       reader_hold.expiry_time = kNoDeadline;
     }
     if (const slot::Slot* slot = acquisition->find_held_slot_unlocked();
-        slot == nullptr || !slot->is_valid()) {
+        slot == nullptr || !slot->is_valid() || has_discarded_slot(*slot)) {
       reader_hold.expiry_time =
           std::min(reader_hold.expiry_time, make_deadline(kReaderHoldTimeout));
     }
@@ -619,6 +625,9 @@ void SlotService::Acquisition::check_validity() {
   if (!slot->is_valid()) {
     slot::unwrap_result({Outcome::kInvalidated, *slot});
   }
+  if (service_.has_discarded_slot(*slot)) {
+    throw make_missing_wal_error(slot_.name);
+  }
   checked_version_ = service_.version_;
 }
 
@@ -630,11 +639,9 @@ void SlotService::Acquisition::check_primary_contact() const {
 
 void SlotService::Acquisition::report_read_error(const Error& error) {
   if (error.get_state() == sql_state::kUndefinedFile &&
-      (service_.can_restore_slot_wal() || service_.has_standby_with_slot_wal())) {
-    throw Error(sql_state::kCannotConnectNow, "this node lacks WAL of replication slot \"{}\"",
-                slot_.name)
-        .with_hint("Start the consumer again, on another node.")
-        .mark_fatal();
+      (service_.can_restore_slot_wal() || service_.has_standby_with_slot_wal() ||
+       (service_.replicator_.is_non_voter() && slot_.scope == Scope::kCluster))) {
+    throw make_missing_wal_error(slot_.name);
   }
   const bool is_unreadable =
       error.get_state() == sql_state::kUndefinedFile ||

@@ -225,9 +225,17 @@ void SlotService::run_maintenance() {
     last_outage_time_ = get_monotonic_time();
   }
   const DiskSpace space = get_disk_space(options_.directory);
-  replicator_.set_disk_report({wal_.get_retention().get_oldest_lsn(), space.get_usable_size()});
+  const bool is_non_voter = replicator_.is_non_voter();
+  replicator_.set_disk_report(
+      {is_non_voter ? get_oldest_decodable_lsn() : wal_.get_retention().get_oldest_lsn(),
+       space.get_usable_size()});
   discard_backlog_wal(space);
-  const slot::Limits limits = compute_limits(space);
+  slot::Limits limits = compute_limits(space);
+  if (is_non_voter) {
+    // It gives up its own copy of the WAL, and the slots continue on the other nodes.
+    limits.are_local = true;
+    discarded_lsn_ = limits.minimum_restart_lsn;
+  }
   bool is_discard_complete = false;
   {
     const LockGuard lock(mutex_);
@@ -397,7 +405,23 @@ Duration SlotService::update_available_duration(const replication::Leadership& l
   return now - available_since_;
 }
 
+// A discard erases external values before it removes their WAL.
+Lsn SlotService::get_oldest_decodable_lsn() const {
+  return std::max(wal_.get_retention().get_oldest_lsn(), discarded_lsn_.load());
+}
+
+bool SlotService::has_discarded_slot(const slot::Slot& slot) const {
+  return replicator_.is_non_voter() && slot.scope == slot::Scope::kCluster && slot.needs_wal() &&
+         (slot.restart_lsn < get_oldest_decodable_lsn() ||
+          slot.confirmed_lsn < database_.get_value_reclaimer().get_reclaimed_lsn());
+}
+
 bool SlotService::lacks_slot_wal() const {
+  if (replicator_.is_non_voter()) {
+    const LockGuard lock(mutex_);
+    return std::ranges::any_of(state_machine_.get_slot_set(slot::Scope::kCluster).get_slots(),
+                               [&](const auto& entry) { return has_discarded_slot(entry.second); });
+  }
   if (is_slot_wal_verified_) {
     return false;
   }
@@ -424,8 +448,8 @@ bool SlotService::has_standby_with_slot_wal() const {
 }
 
 bool SlotService::can_restore_slot_wal() const {
-  return lacks_slot_wal() && !options_.is_seeded && discarded_lsn_ == kInvalidLsn &&
-         !replicator_.get_status().peers.empty();
+  return !replicator_.is_non_voter() && lacks_slot_wal() && !options_.is_seeded &&
+         discarded_lsn_ == kInvalidLsn && !replicator_.get_status().peers.empty();
 }
 
 bool SlotService::is_waiting_for_members() const {
@@ -448,11 +472,13 @@ void SlotService::check_standby_disk_space(uint64_t logged_size) const {
     return;
   }
   const Lsn end_lsn = wal_.get_insert_watermark().get_lsn();
-  for (const replication::PeerStatus& peer : replicator_.get_status().peers) {
+  const replication::Status status = replicator_.get_status();
+  for (const replication::PeerStatus& peer : status.peers) {
     // The standby has yet to log and to stage this part.
     const uint64_t pending_size =
         std::min(logged_size, subtract_saturating(end_lsn, peer.flush_lsn));
-    if (peer.is_reachable && logged_size + (2 * pending_size) >= peer.disk.usable_size) {
+    if (peer.is_reachable && !status.membership.has_non_voter(peer.id) &&
+        logged_size + (2 * pending_size) >= peer.disk.usable_size) {
       throw Error(sql_state::kDiskFull,
                   "not enough disk space on node {} for a large transaction: {} bytes are usable",
                   peer.id, peer.disk.usable_size)

@@ -327,6 +327,9 @@ class SlotService final : private slot::Environment {
   Duration update_available_duration(const replication::Leadership& leadership);
   bool has_standby_with_slot_wal() const;
   bool can_restore_slot_wal() const;
+  Lsn get_oldest_decodable_lsn() const;
+  // Returns whether this node is a non-voter that no longer has all that `slot` needs.
+  bool has_discarded_slot(const slot::Slot& slot) const;
   bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);
   void remove_unused_counters_unlocked() REQUIRES(mutex_);
   void expire_reader_holds_unlocked(bool is_disk_short) REQUIRES(mutex_);

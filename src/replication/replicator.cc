@@ -607,6 +607,7 @@ class Replicator::Implementation final : private consensus::Environment {
     // After a power loss, other voters supply a commit that one disk has dropped as a torn write.
     wal_.set_marker_sync(std::ranges::count(status_.membership.members,
                                             consensus::VotingState::kVoter, &Member::state) < 2);
+    is_non_voter_ = status_.membership.has_non_voter(options_.node_id);
     status_.peers.clear();
     for (const Member& member : status_.membership.members) {
       if (member.id != options_.node_id) {
@@ -639,6 +640,7 @@ class Replicator::Implementation final : private consensus::Environment {
   runtime::Watermark commit_watermark_;
   std::atomic<Lsn> catch_up_lsn_ = kInvalidLsn;
   std::atomic<bool> is_reseeding_ = false;
+  std::atomic<bool> is_non_voter_ = false;
   std::atomic<Lsn> oldest_lsn_ = kMaxLsn;
   std::atomic<uint64_t> usable_disk_size_ = UINT64_MAX;
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
@@ -836,13 +838,15 @@ void Replicator::remove_member(std::string name) {
   });
 }
 
-void Replicator::change_zone(std::string name, std::string zone) {
+void Replicator::alter_member(std::string name, consensus::MemberChange change) {
   implementation_->change_membership(
-      [this, name = std::move(name), zone = std::move(zone)](TimePoint now) {
+      [this, name = std::move(name), change = std::move(change)](TimePoint now) {
         consensus::Consensus& consensus = implementation_->consensus_;
-        consensus.change_zone(consensus.get_membership().get_member(name).id, zone, now);
+        consensus.alter_member(consensus.get_membership().get_member(name).id, change, now);
       });
 }
+
+bool Replicator::is_non_voter() const { return implementation_->is_non_voter_; }
 
 void Replicator::send_hot_set_message(NodeId peer_id, const std::string& payload) {
   Implementation& state = *implementation_;

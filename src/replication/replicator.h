@@ -83,7 +83,10 @@ class Replicator {
   // 08007 if the outcome is unknown. The primary gives a new member its vote when it has caught up.
   void add_member(Member member);
   void remove_member(std::string name);
-  void change_zone(std::string name, std::string zone);
+  void alter_member(std::string name, consensus::MemberChange change);
+
+  // By the newest membership that this node knows. Lock-free.
+  bool is_non_voter() const;
 
   // Sends without blocking. Messages to one primary, which may be this node, can be lost but are
   // neither reordered nor duplicated.

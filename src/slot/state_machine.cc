@@ -433,7 +433,7 @@ void StateMachine::run_maintenance(const Limits& limits) {
           environment_.append_slot_record(primary_term_, encode_command(command, cluster_version_))
               .value_or(kInvalidLsn);
     }
-  } else if (!is_leading() && unapplied_requests_.empty()) {
+  } else if (!is_leading() && !limits.are_local && unapplied_requests_.empty()) {
     // A standby's disk can be smaller than the primary's, so it enforces its own size limits.
     const Limits size_limits{.minimum_restart_lsn = limits.minimum_restart_lsn,
                              .minimum_confirmed_lsn = limits.minimum_confirmed_lsn};

@@ -54,6 +54,7 @@ struct Limits {
   std::vector<NodeId> lost_node_ids;      // Nodes whose sessions count as ended.
   // Slots that need older external values are invalidated.
   Lsn minimum_confirmed_lsn = kInvalidLsn;
+  bool are_local = false;  // A standby invalidates no cluster slot for them.
 };
 
 // Owns one node's WAL level and slots. Cluster slots change only when a committed record is

@@ -47,6 +47,7 @@ nlohmann::json describe_members(const replication::Status& status) {
         {{"name", member.name},
          {"state", get_voting_state_name(member.state)},
          {"zone", member.zone.empty() ? nlohmann::json() : nlohmann::json(member.zone)},
+         {"priority", member.priority},
          {"is_reachable", peer == status.peers.end() || peer->is_reachable}});
   }
   return entries;

@@ -174,14 +174,16 @@ void collect_durability_metrics(node::Node& node, const SampleWriter& writer) {
 void collect_zone_metrics(const replication::Status& status, const SampleWriter& writer) {
   std::set<std::string_view> zones;
   for (const replication::Member& member : status.membership.members) {
-    zones.insert(member.zone);
+    if (!member.is_non_voter()) {
+      zones.insert(member.zone);
+    }
   }
   zones.erase("");
   const auto is_reachable = [&](NodeId id) {
     const auto peer = std::ranges::find(status.peers, id, &replication::PeerStatus::id);
     return peer == status.peers.end() || peer->is_reachable;
   };
-  writer.add_gauge("walshift_zones", zones.size(), "Zones that have a member.");
+  writer.add_gauge("walshift_zones", zones.size(), "Zones that have a voter, demoted or not.");
   writer.add_gauge(
       "walshift_survives_zone_loss",
       assess_fault_tolerance(status.membership, status.leadership.primary_id, is_reachable)

@@ -20,7 +20,10 @@ Value add_node(const sql::FunctionCall& call) {
   replication::Replicator& replicator = get_replicator(call.session);
   replication::Member member{.id = static_cast<NodeId>(call[0].get_integer()),
                              .name = std::string(call[1].get_text()),
-                             .peer_address = std::string(call[2].get_text())};
+                             .peer_address = std::string(call[2].get_text()),
+                             .state = call[5].get_bool() ? consensus::VotingState::kLearner
+                                                         : consensus::VotingState::kNonVoter,
+                             .priority = static_cast<int32_t>(call[6].get_integer())};
   if (const std::string_view upstream = call[3].get_text(); !upstream.empty()) {
     member.upstream = replicator.get_status().membership.get_member(upstream).id;
   }
@@ -36,9 +39,45 @@ Value remove_node(const sql::FunctionCall& call) {
   return Value::from_text("");
 }
 
+// As a voter, a node that lacks WAL of a slot would invalidate it.
+void check_slot_wal(node::Node& node, const std::string& name) {
+  const replication::Status status = node.get_replicator().get_status();
+  const consensus::Member& member = status.membership.get_member(name);
+  const auto peer = std::ranges::find(status.peers, member.id, &replication::PeerStatus::id);
+  if (!member.is_non_voter() || !status.leadership.is_primary || peer == status.peers.end()) {
+    return;
+  }
+  for (const slot::Slot& slot : node.get_slot_service().list_applied_slots()) {
+    if (slot.scope == slot::Scope::kCluster && slot.needs_wal() &&
+        (!peer->is_reachable || slot.restart_lsn < peer->disk.oldest_lsn)) {
+      throw Error(sql_state::kObjectNotInPrerequisiteState,
+                  R"(cannot make member "{}" a voter: it is down, or lacks WAL of slot "{}")", name,
+                  slot.name)
+          .with_hint(
+              "Let the slot's consumer catch up, or start the node with an empty directory.");
+    }
+  }
+}
+
 Value alter_node(const sql::FunctionCall& call) {
-  get_replicator(call.session)
-      .change_zone(std::string(call[0].get_text()), consensus::parse_zone(call[1].get_text()));
+  if (call[0].is_null()) {
+    throw Error(sql_state::kNullValueNotAllowed, "name must not be null");
+  }
+  const std::string name(call[0].get_text());
+  consensus::MemberChange change;
+  if (!call[1].is_null()) {
+    change.zone = consensus::parse_zone(call[1].get_text());
+  }
+  if (!call[2].is_null()) {
+    change.is_voting = call[2].get_bool();
+  }
+  if (!call[3].is_null()) {
+    change.priority = static_cast<int32_t>(call[3].get_integer());
+  }
+  if (change.is_voting == true) {
+    check_slot_wal(get_session(call.session).get_node(), name);
+  }
+  get_replicator(call.session).alter_member(name, std::move(change));
   return Value::from_text("");
 }
 
@@ -52,7 +91,8 @@ sql::VirtualRows read_members(sql::SessionContext& context) {
                     is_superuser ? Value::from_text(member.peer_address) : Value(),
                     upstream == nullptr ? Value() : Value::from_text(upstream->name),
                     Value::from_text(consensus::get_voting_state_name(member.state)),
-                    member.zone.empty() ? Value() : Value::from_text(member.zone)});
+                    member.zone.empty() ? Value() : Value::from_text(member.zone),
+                    Value::from_integer(member.priority)});
   }
   return rows;
 }
@@ -60,7 +100,7 @@ sql::VirtualRows read_members(sql::SessionContext& context) {
 }  // namespace
 
 void register_membership_functions(sql::Engine& engine) {
-  using types::kInt4, types::kText, types::kVoid;
+  using types::kBool, types::kInt4, types::kText, types::kVoid;
   constexpr auto kVolatile = sql::Volatility::kVolatile;
   sql::FunctionRegistry& functions = engine.get_functions();
   functions.add_scalar("walshift_add_node",
@@ -68,10 +108,19 @@ void register_membership_functions(sql::Engine& engine) {
                         {kText, "name"},
                         {kText, "peer_address"},
                         {kText, "upstream", Value::from_text("")},
-                        {kText, "zone", Value::from_text("")}},
+                        {kText, "zone", Value::from_text("")},
+                        {kBool, "is_voting", Value::from_bool(true)},
+                        {kInt4, "priority", Value::from_integer(consensus::kDefaultPriority)}},
                        kVoid, add_node, kVolatile);
-  functions.add_scalar("walshift_alter_node", {{kText, "name"}, {kText, "zone"}}, kVoid, alter_node,
-                       kVolatile);
+  functions.add_function({.name = "walshift_alter_node",
+                          .parameters = {{kText, "name"},
+                                         {kText, "zone", Value()},
+                                         {kBool, "is_voting", Value()},
+                                         {kInt4, "priority", Value()}},
+                          .result_type = kVoid,
+                          .volatility = kVolatile,
+                          .is_strict = false,
+                          .evaluate = alter_node});
   functions.add_scalar("walshift_remove_node", {{kText, "name"}}, kVoid, remove_node, kVolatile);
   functions.add_scalar(
       "walshift_next_node_id", {}, kInt4,
@@ -92,7 +141,8 @@ void register_membership_functions(sql::Engine& engine) {
                                                      {"peer_address", kText},
                                                      {"upstream", kText},
                                                      {"state", kText},
-                                                     {"zone", kText}},
+                                                     {"zone", kText},
+                                                     {"priority", kInt4}},
                                          .read_rows = read_members});
 }
 

@@ -112,11 +112,12 @@ TEST(QuorumTest, EveryStepOfAChangeIntersectsTheNextButADirectChangeWouldNot) {
   for (const std::string& layout : list_layouts(5)) {
     const Membership before = make_layout(layout);
     for (NodeId id = 1; id <= layout.size(); ++id) {
-      std::vector<Membership> joints{before.begin_zone_change(id, "a"),
-                                     before.begin_zone_change(id, "z")};
+      std::vector<Membership> joints{before.begin_change(id, {.zone = "a"}),
+                                     before.begin_change(id, {.zone = "z"})};
       if (layout.size() > 1) {
         joints.push_back(before.begin_removal(id));  // The reverse is a promotion.
         joints.push_back(before.begin_demotion(id));
+        joints.push_back(before.begin_change(id, {.zone = "z", .is_voting = false}));
       }
       for (const Membership& joint : joints) {
         const Membership after = joint.finish_change();

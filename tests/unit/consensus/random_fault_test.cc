@@ -15,6 +15,7 @@ struct FaultMix {
   bool degrades_primary = false;
   bool has_zones = false;
   bool demotes_early = false;
+  bool changes_roles = false;
 };
 
 // The parameters are the initial number of members and the seed.
@@ -94,7 +95,7 @@ class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
       if (has_zones && random() % 2 == 0) {
         const NodeId moved_id = membership.members[random() % membership.members.size()].id;
         if (const std::string zone = pick_zone(random);
-            can_recover(cluster, membership.begin_zone_change(moved_id, zone))) {
+            can_recover(cluster, membership.begin_change(moved_id, {.zone = zone}))) {
           cluster.change_zone(id, moved_id, zone);
         }
         continue;
@@ -108,6 +109,23 @@ class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
         }
       } else if (membership.members.size() < get_initial_count() + 2) {
         cluster.add_member(id, has_zones ? pick_zone(random) : "");
+      }
+    }
+  }
+
+  // Changes a vote or a priority, and keeps at least three voters.
+  static void change_role(SimulatedCluster& cluster, std::mt19937& random) {
+    for (NodeId id = 1; id <= cluster.get_node_count(); ++id) {
+      const Membership membership = cluster.get_node(id).get_logged_membership();
+      const Member& member = membership.members[random() % membership.members.size()];
+      MemberChange change{.priority = random() % 3};
+      if (member.is_non_voter() ||
+          std::ranges::count_if(membership.members, &Member::has_vote) > 3) {
+        change.is_voting = member.is_non_voter();
+      }
+      if (change.is_voting != false ||
+          can_recover(cluster, membership.begin_change(member.id, change))) {
+        cluster.alter_member(id, member.id, change);
       }
     }
   }
@@ -324,6 +342,13 @@ TEST_P(RandomFaultTest, KeepsCommitsAndRecoversDuringDemotions) {
               .demotes_early = true});
 }
 
+TEST_P(RandomFaultTest, KeepsCommitsAndRecoversDuringChangesOfVotesAndPriorities) {
+  run_faults({.changes_membership = true,
+              .has_disk_faults = true,
+              .has_zones = std::get<1>(GetParam()) % 2 == 0,
+              .changes_roles = true});
+}
+
 TEST_P(RandomFaultTest, ForcedElectionsEraseNoKnownCommit) {
   run_faults({.has_disk_faults = true, .forces_elections = true});
 }
@@ -340,7 +365,8 @@ void RandomFaultTest::run_faults(FaultMix mix) {
     const bool stops_at_change = random() % 2 == 0;
     if (mix.changes_membership && random() % 2 == 0) {
       std::ignore = cluster.run_until_commit(1s);
-      change_membership(cluster, random, mix.has_zones);
+      mix.changes_roles&& random() % 2 == 0 ? change_role(cluster, random)
+                                            : change_membership(cluster, random, mix.has_zones);
     }
     const auto get_state = [&] {
       return std::pair(cluster.find_primary(), cluster.get_membership_record_count());
@@ -382,8 +408,9 @@ void RandomFaultTest::run_faults(FaultMix mix) {
   EXPECT_TRUE(cluster.run_until_commit(5s)) << cluster.describe_nodes();
   const auto are_all_voters = [&] {
     return std::ranges::all_of(
-        cluster.get_committed_membership().members,
-        [](const Member& member) { return member.state == VotingState::kVoter; });
+        cluster.get_committed_membership().members, [](const Member& member) {
+          return member.state == VotingState::kVoter || member.is_non_voter();
+        });
   };
   EXPECT_TRUE(cluster.run_until(are_all_voters, 10s))
       << format_membership(cluster.get_committed_membership());

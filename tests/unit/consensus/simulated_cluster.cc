@@ -166,7 +166,8 @@ void SimulatedCluster::check_zones_of_commit(const Node& primary) const {
   std::set<std::string_view> voter_zones;
   std::set<std::string_view> synced_zones;
   for (const Member& member : membership.members) {
-    if (member.state == VotingState::kLearner || member.state == VotingState::kLeaving) {
+    if (!member.is_in(VoterSet::kNew) && member.state != VotingState::kDemoting &&
+        member.state != VotingState::kDemoted) {
       continue;
     }
     voter_zones.insert(member.zone);
@@ -251,9 +252,9 @@ bool SimulatedCluster::remove_member(NodeId primary_id, NodeId id) {
                            [&](Consensus& primary) { primary.remove_member(id, now_); });
 }
 
-bool SimulatedCluster::change_zone(NodeId primary_id, NodeId id, const std::string& zone) {
+bool SimulatedCluster::alter_member(NodeId primary_id, NodeId id, const MemberChange& change) {
   return try_change_member(primary_id, id,
-                           [&](Consensus& primary) { primary.change_zone(id, zone, now_); });
+                           [&](Consensus& primary) { primary.alter_member(id, change, now_); });
 }
 
 std::vector<NodeId> SimulatedCluster::list_zone_members(std::string_view zone) const {

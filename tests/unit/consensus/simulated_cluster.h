@@ -126,7 +126,10 @@ class SimulatedCluster {
   // These ask the node `primary_id` for the change, and return false if it refuses.
   bool add_member(NodeId primary_id, const std::string& zone = {});
   bool remove_member(NodeId primary_id, NodeId id);
-  bool change_zone(NodeId primary_id, NodeId id, const std::string& zone);
+  bool alter_member(NodeId primary_id, NodeId id, const MemberChange& change);
+  bool change_zone(NodeId primary_id, NodeId id, const std::string& zone) {
+    return alter_member(primary_id, id, {.zone = zone});
+  }
 
   void start_node(NodeId id);
   // Loses the unflushed records and closes the node's connections.
