@@ -57,7 +57,7 @@ class EventLoop::Coroutine final : public Task, private Job {
 
   void unpark_with(JobSubmission& submission) override {
     if (status_.exchange(Status::kNotified) == Status::kParked) {
-      submission.add_job(scheduler_, *this, is_urgent());
+      submission.add_job(scheduler_, make_ready_job(is_urgent()));
     }
   }
 
@@ -79,13 +79,21 @@ class EventLoop::Coroutine final : public Task, private Job {
 
   bool is_coroutine() const override { return true; }
 
-  void schedule(bool is_urgent) { scheduler_->submit_job(*this, is_urgent); }
+  void schedule(bool is_urgent) { scheduler_->submit_job(make_ready_job(is_urgent)); }
 
  private:
   enum class Status : uint8_t { kRunning, kNotified, kParked };
   enum class Suspension : uint8_t { kPark, kYield, kYieldToBatch };
 
   bool is_parked() const override { return status_ == Status::kParked; }
+
+  WorkloadClass get_job_class() const override { return get_effective_class(); }
+  void promote_ready_job() override { scheduler_->promote_job(*this); }
+
+  ReadyJob make_ready_job(bool is_urgent) {
+    const WorkloadClass workload_class = get_effective_class();
+    return {this, workload_class, is_urgent && workload_class == WorkloadClass::kTransaction};
+  }
 
   void suspend(Suspension suspension) {
     suspension_ = suspension;
@@ -155,7 +163,7 @@ void EventLoop::remove_coroutine(Coroutine& coroutine) {
 }
 
 void EventLoop::post(std::function<void()> function) {
-  scheduler_->submit_job(*new PostedFunction(std::move(function)), /*is_urgent=*/false);
+  scheduler_->submit_job({new PostedFunction(std::move(function))});
 }
 
 void EventLoop::stop() {

@@ -67,7 +67,11 @@ class SCOPED_CAPABILITY Scheduler::Guard {
 
 Scheduler::Scheduler(std::string thread_name) : thread_name_(std::move(thread_name)) {}
 
-Scheduler::~Scheduler() { std::ranges::for_each(jobs_, &Job::discard); }
+Scheduler::~Scheduler() {
+  while (jobs_.get_size() > 0) {
+    jobs_.pop_job(kNoDeadline).job->discard();
+  }
+}
 
 void Scheduler::set_max_thread_count(size_t count) {
   const Guard guard(*this);
@@ -79,14 +83,23 @@ void Scheduler::set_max_thread_count(size_t count) {
 
 void Scheduler::submit_jobs(std::span<const ReadyJob> jobs) {
   Guard guard(*this);
-  for (const auto& [job, is_urgent] : jobs) {
-    (is_urgent ? urgent_jobs_ : jobs_).push_back(job);
-    if (is_urgent) {
+  for (ReadyJob ready_job : jobs) {
+    if (ready_job.workload_class != WorkloadClass::kTransaction) {
+      // An earlier promote_job has not found it.
+      ready_job.workload_class = ready_job.job->get_job_class();
+    }
+    jobs_.push_job(ready_job);
+    if (ready_job.is_urgent) {
       batch_deadline_.store(TimePoint::min(), std::memory_order_relaxed);
     }
   }
   // Each thread that takes a job wakes the next, so that the caller makes one system call at most.
   wake_thread_for_backlog(guard);
+}
+
+void Scheduler::promote_job(Job& job) {
+  const Guard guard(*this);
+  jobs_.promote_job(job);
 }
 
 void Scheduler::set_timer(Timer& timer, TimePoint deadline) {
@@ -155,42 +168,53 @@ void Scheduler::run_thread(bool is_watchdog) {
       poll_events(guard, now, /*should_block=*/!has_work);
       batch.step_start_time.store(last_poll_time_, std::memory_order_relaxed);
     }
-    if (!urgent_jobs_.empty()) {
-      guard.run_without_mutex([&job = take_job(guard)] { job.run_step(/*is_batched=*/false); });
-    } else if (batch.pending_mask != 0 || !jobs_.empty()) {
-      if (batch.pending_mask == 0) {
-        fill_batch(guard, batch);
-      }
-      guard.run_without_mutex([&] { run_batch(batch); });
-      if (batch.pending_mask == 0) {
-        std::erase(batches_, &batch);
-      }
+    if (get_job_count() > 0 || batch.pending_mask != 0) {
+      run_next_jobs(guard, batch);
     } else if (poll_state_ != PollState::kNone) {
       sleep_until_needed(guard);
     }
   }
 }
 
-Job& Scheduler::take_job(Guard& guard) {
-  auto& queue = urgent_jobs_.empty() ? jobs_ : urgent_jobs_;
-  Job& job = *queue.front();
-  queue.pop_front();
-  ++started_job_count_;
-  wake_thread_for_backlog(guard);
-  appoint_watchdog(guard);
-  return job;
+// Only an urgent job interrupts a batch.
+void Scheduler::run_next_jobs(Guard& guard, Batch& batch) {
+  if (batch.pending_mask == 0 || jobs_.has_urgent_job()) {
+    const TimePoint start_time = batch.step_start_time.load(std::memory_order_relaxed);
+    const ReadyJob next = jobs_.pop_job(start_time);
+    ++started_job_count_;
+    wake_thread_for_backlog(guard);
+    appoint_watchdog(guard);
+    if (next.is_urgent) {
+      return guard.run_without_mutex([&] { next.job->run_step(/*is_batched=*/false); });
+    }
+    if (next.workload_class != WorkloadClass::kTransaction) {
+      TimePoint end_time;
+      guard.run_without_mutex([&] {
+        next.job->run_step(/*is_batched=*/false);
+        end_time = get_monotonic_time();
+      });
+      return jobs_.charge_step(next.workload_class, start_time, end_time,
+                               threads_.size() - sleepers_.size());
+    }
+    fill_batch(batch, *next.job);
+  }
+  guard.run_without_mutex([&] { run_batch(batch); });
+  if (batch.pending_mask == 0) {
+    std::erase(batches_, &batch);
+  }
 }
 
-void Scheduler::fill_batch(Guard& guard, Batch& batch) {
-  batch.slots[0].store(&take_job(guard), std::memory_order_relaxed);
+void Scheduler::fill_batch(Batch& batch, Job& first_job) {
+  batch.slots[0].store(&first_job, std::memory_order_relaxed);
   // A poll that is already blocked would not notice a stall. A single thread keeps the jobs' order.
-  const size_t size =
-      poll_state_ == PollState::kBlocked || max_thread_count_ == 1
-          ? 1
-          : std::min(Batch::kMaxSize, 1 + jobs_.size() / (threads_.size() - sleepers_.size()));
-  for (size_t index = 1; index < size; ++index, jobs_.pop_front()) {
-    batch.slots[index].store(jobs_.front(), std::memory_order_relaxed);
-    prefetch_bytes(jobs_.front(), 3 * kCacheLineSize);
+  const size_t size = poll_state_ == PollState::kBlocked || max_thread_count_ == 1
+                          ? 1
+                          : std::min(Batch::kMaxSize, 1 + jobs_.get_transaction_count() /
+                                                              (threads_.size() - sleepers_.size()));
+  for (size_t index = 1; index < size; ++index) {
+    Job& job = jobs_.pop_transaction();
+    batch.slots[index].store(&job, std::memory_order_relaxed);
+    prefetch_bytes(&job, 3 * kCacheLineSize);
   }
   batch.next_index = 0;
   batch.pending_mask = (1U << size) - 1;
@@ -220,7 +244,7 @@ void Scheduler::run_batch(Batch& batch) {
 }
 
 void Scheduler::postpone_batch_deadline(TimePoint now) {
-  if (urgent_jobs_.empty()) {
+  if (!jobs_.has_urgent_job()) {
     batch_deadline_.store(now + kPollInterval, std::memory_order_relaxed);
   }
 }
@@ -236,7 +260,7 @@ void Scheduler::requeue_stalled_jobs(TimePoint now) {
     }
     for (auto slot = batch->slots.rbegin(); slot != batch->slots.rend(); ++slot) {
       if (Job* job = slot->exchange(nullptr)) {
-        jobs_.push_front(job);
+        jobs_.return_transaction(*job);
       }
     }
     return true;
@@ -337,12 +361,12 @@ void Scheduler::appoint_watchdog(Guard& guard) {
   }
 }
 
-void JobSubmission::add_job(const std::shared_ptr<Scheduler>& scheduler, Job& job, bool is_urgent) {
+void JobSubmission::add_job(const std::shared_ptr<Scheduler>& scheduler, const ReadyJob& job) {
   if (scheduler != scheduler_) {
     submit_jobs();
     scheduler_ = scheduler;
   }
-  jobs_.push_back({&job, is_urgent});
+  jobs_.push_back(job);
 }
 
 void JobSubmission::submit_jobs() {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <map>
 #include <span>
 #include <string>
@@ -9,6 +8,7 @@
 #include <vector>
 
 #include "common/adaptive_mutex.h"
+#include "runtime/job_queue.h"
 #include "runtime/poller.h"
 
 namespace walshift::runtime {
@@ -22,14 +22,17 @@ class Job {
   // Replaces run_step for a job that was submitted after the scheduler stopped.
   virtual void discard() {}
 
+  // The current class. It can have risen since the submitter read it.
+  virtual WorkloadClass get_job_class() const { return WorkloadClass::kTransaction; }
+
  protected:
   ~Job() = default;
 };
 
-// The threads of an EventLoop. They share one job queue, one Poller and the timers. Thread-safe.
+// The threads of an EventLoop. They share one JobQueue, one Poller and the timers. Thread-safe.
 //
-// Under a backlog, a thread takes a batch of jobs at a time. If the thread stalls, because a job is
-// long or the kernel has descheduled it, the rest of its batch returns to the queue.
+// Under a backlog, a thread takes a batch of transactions at a time. If the thread stalls, because
+// a job is long or the kernel has descheduled it, the rest of its batch returns to the queue.
 //
 // Waking a thread costs more than a typical job, so the threads that are awake take all the work
 // until a backlog forms. An idle thread blocks in the Poller if no other does, and sleeps
@@ -44,20 +47,17 @@ class Scheduler {
     std::multimap<TimePoint, Timer*>::iterator position;
   };
 
-  struct ReadyJob {
-    Job* job;
-    bool is_urgent;
-  };
-
   explicit Scheduler(std::string thread_name);
   ~Scheduler();
 
   // Also starts the first thread, so that no later job depends on the limit on threads.
   void set_max_thread_count(size_t count);
 
-  // Jobs start in order of submission, the urgent ones first.
   void submit_jobs(std::span<const ReadyJob> jobs);
-  void submit_job(Job& job, bool is_urgent) { submit_jobs(std::array{ReadyJob{&job, is_urgent}}); }
+  void submit_job(const ReadyJob& job) { submit_jobs({&job, 1}); }
+
+  // Call it after the class of `job` has risen to kTransaction.
+  void promote_job(Job& job);
 
   // kNoDeadline disarms the timer, which must happen before its task is destroyed.
   void set_timer(Timer& timer, TimePoint deadline);
@@ -91,8 +91,8 @@ class Scheduler {
   // Those with a Guard may release mutex_ for a while.
   void start_thread(bool is_watchdog) REQUIRES(mutex_);
   void run_thread(bool is_watchdog);
-  Job& take_job(Guard& guard) REQUIRES(mutex_);
-  void fill_batch(Guard& guard, Batch& batch) REQUIRES(mutex_);
+  void run_next_jobs(Guard& guard, Batch& batch) REQUIRES(mutex_);
+  void fill_batch(Batch& batch, Job& first_job) REQUIRES(mutex_);
   void run_batch(Batch& batch);
   void postpone_batch_deadline(TimePoint now) REQUIRES(mutex_);
   void requeue_stalled_jobs(TimePoint now) REQUIRES(mutex_);
@@ -100,7 +100,7 @@ class Scheduler {
   void sleep_until_needed(Guard& guard) REQUIRES(mutex_);
   void wake_thread_for_backlog(Guard& guard) REQUIRES(mutex_);
   void appoint_watchdog(Guard& guard) REQUIRES(mutex_);
-  size_t get_job_count() const REQUIRES(mutex_) { return urgent_jobs_.size() + jobs_.size(); }
+  size_t get_job_count() const REQUIRES(mutex_) { return jobs_.get_size(); }
   bool can_add_thread() const REQUIRES(mutex_) {
     return !is_stopping_ && threads_.size() - sleepers_.size() < max_thread_count_;
   }
@@ -122,8 +122,7 @@ class Scheduler {
   Sleeper* watchdog_ GUARDED_BY(mutex_) = nullptr;
   uint64_t started_job_count_ GUARDED_BY(mutex_) = 0;
   size_t max_thread_count_ GUARDED_BY(mutex_) = 1;
-  std::deque<Job*> urgent_jobs_ GUARDED_BY(mutex_);
-  std::deque<Job*> jobs_ GUARDED_BY(mutex_);
+  JobQueue jobs_ GUARDED_BY(mutex_);
   std::vector<Batch*> batches_ GUARDED_BY(mutex_);  // Those that began with several jobs.
   std::multimap<TimePoint, Timer*> timers_ GUARDED_BY(mutex_);
   std::vector<std::thread> threads_ GUARDED_BY(mutex_);
@@ -138,13 +137,13 @@ class JobSubmission {
   JobSubmission& operator=(const JobSubmission&) = delete;
   ~JobSubmission() { submit_jobs(); }
 
-  void add_job(const std::shared_ptr<Scheduler>& scheduler, Job& job, bool is_urgent);
+  void add_job(const std::shared_ptr<Scheduler>& scheduler, const ReadyJob& job);
 
  private:
   void submit_jobs();
 
   std::shared_ptr<Scheduler> scheduler_;
-  absl::InlinedVector<Scheduler::ReadyJob, 32> jobs_;
+  absl::InlinedVector<ReadyJob, 32> jobs_;
 };
 
 }  // namespace walshift::runtime

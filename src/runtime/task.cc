@@ -139,6 +139,9 @@ void Task::check_interrupts(Interrupts interrupts) {
   if (slice_call_count == kCallsPerClockRead) {
     slice_deadline = make_deadline(kTimeSlice);
   } else if (get_monotonic_time() >= slice_deadline) {
+    if (task.remaining_slice_count_ > 0 && --task.remaining_slice_count_ == 0) {
+      task.set_workload_class(WorkloadClass::kBackground);
+    }
     task.yield();
   }
   task.check_interrupts(task.are_interrupts_deferred_ ? Interrupts::kNone : interrupts);

@@ -12,6 +12,7 @@
 #include "common/identifiers.h"
 #include "common/injection.h"
 #include "runtime/wait_event.h"
+#include "runtime/workload_class.h"
 
 namespace walshift::runtime {
 
@@ -24,9 +25,9 @@ enum class Interrupts { kAll, kFatalOnly, kNone };
 // primitive is built on park and unpark, so it works for both. A coroutine may wait inside a catch
 // block or a destructor.
 //
-// unpark, interrupt, request_peer_probe, is_urgent, set_blocking_others and the getters of the wait
-// event are thread-safe; keep the task alive with shared_from_this. The other methods are for the
-// task itself.
+// unpark, interrupt, request_peer_probe, is_urgent, set_blocking_others and the getters of the
+// class and the wait event are thread-safe; keep the task alive with shared_from_this. The other
+// methods are for the task itself.
 class Task : public std::enable_shared_from_this<Task> {
  public:
   virtual ~Task() = default;
@@ -51,14 +52,36 @@ class Task : public std::enable_shared_from_this<Task> {
   // `prefetch_state`, if that is set.
   virtual void set_prefetcher(std::function<void()> /*prefetch_state*/) {}
 
-  // An urgent coroutine, when unparked, runs before the other ready ones of its loop. For a task
-  // that others are waiting for.
+  // The class of a new task is kTransaction. It takes effect when the task next becomes ready.
+  void set_workload_class(WorkloadClass workload_class) {
+    workload_class_.store(workload_class, std::memory_order_relaxed);
+    remaining_slice_count_ = 0;
+  }
+  // Selects kTransaction, until the task has computed for a few milliseconds, and then kBackground.
+  void start_statement_budget() {
+    set_workload_class(WorkloadClass::kTransaction);
+    remaining_slice_count_ = kStatementSliceCount;
+  }
+  WorkloadClass get_workload_class() const {
+    return workload_class_.load(std::memory_order_relaxed);
+  }
+  // Any waiter raises the class to kTransaction, because a transaction can wait for that waiter.
+  WorkloadClass get_effective_class() const {
+    return is_blocking_others() ? WorkloadClass::kTransaction : get_workload_class();
+  }
+
+  // An urgent coroutine of the transaction class, when unparked, runs before the other ready ones
+  // of its loop. For the next holder of a contended lock.
   void set_urgent(bool is_urgent) { is_urgent_.store(is_urgent, std::memory_order_relaxed); }
   bool is_urgent() const { return is_urgent_.load(std::memory_order_relaxed); }
 
   // Set once another task waits for a lock of this task's current transaction.
   void set_blocking_others(bool is_blocking) {
+    const bool was_limited = is_blocking && get_effective_class() != WorkloadClass::kTransaction;
     is_blocking_others_.store(is_blocking, std::memory_order_relaxed);
+    if (was_limited) [[unlikely]] {
+      promote_ready_job();
+    }
   }
   bool is_blocking_others() const { return is_blocking_others_.load(std::memory_order_relaxed); }
 
@@ -105,12 +128,19 @@ class Task : public std::enable_shared_from_this<Task> {
   // True from the suspension in park until the task is unparked.
   virtual bool is_parked() const = 0;
 
+  // If the task is ready in a lower class, moves it to the transaction class.
+  virtual void promote_ready_job() {}
+
  private:
   friend class InterruptDeferral;
   friend class PeerProbeScope;
   friend class WaitScope;
   friend void yield_if_due(Interrupts interrupts);
 
+  static constexpr uint8_t kStatementSliceCount = 10;
+
+  std::atomic<WorkloadClass> workload_class_ = WorkloadClass::kTransaction;
+  uint8_t remaining_slice_count_ = 0;  // Until the class becomes kBackground. 0 is unlimited.
   std::atomic<bool> is_urgent_ = false;
   std::atomic<bool> is_blocking_others_ = false;
   std::atomic<bool> is_on_thread_ = false;  // Only for a coroutine.

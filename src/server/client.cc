@@ -188,7 +188,15 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   const runtime::TlsContext* tls = settings->tls && link == nullptr ? &*settings->tls : nullptr;
   runtime::HandshakeQueue::Entry handshake(handshakes,
                                            connection.get_transport().get_peer_address().host);
+  // TLS and logins are background work. Links and resumed sessions carry transactions.
+  runtime::Task& task = runtime::Task::get_current();
+  if (link == nullptr) {
+    task.set_workload_class(runtime::WorkloadClass::kBackground);
+  }
   const protocol::FirstRequest first_request = read_first_request(connection, tls, deadline);
+  task.set_workload_class(std::holds_alternative<protocol::StartupRequest>(first_request)
+                              ? runtime::WorkloadClass::kBackground
+                              : runtime::WorkloadClass::kTransaction);
   if (const auto* request = std::get_if<protocol::CancelRequest>(&first_request)) {
     if (!handle_cancel_request(server, *request) && link == nullptr) {
       server.relay.forward_cancel_request(*request);

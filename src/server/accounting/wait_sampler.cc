@@ -22,7 +22,9 @@ Duration get_thread_cpu_time() {
 }
 
 // Returns an index into kClassNames.
-size_t get_workload_class(const SessionStatus& status) { return status.is_replication ? 1 : 0; }
+size_t get_workload_class(const SessionStatus& status) {
+  return static_cast<size_t>(status.task->get_workload_class());
+}
 
 }  // namespace
 

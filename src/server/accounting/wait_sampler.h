@@ -1,11 +1,11 @@
 #pragma once
 
 #include <array>
-#include <string_view>
 
 #include "common/clock.h"
 #include "common/mutex.h"
 #include "runtime/wait_event.h"
+#include "runtime/workload_class.h"
 
 namespace walshift::node {
 class Node;
@@ -23,7 +23,7 @@ runtime::WaitEvent get_wait_event(const SessionStatus& status, node::Node& node)
 // Thread-safe.
 class WaitSampler {
  public:
-  static constexpr auto kClassNames = std::to_array<std::string_view>({"transaction", "stream"});
+  static constexpr auto kClassNames = runtime::kWorkloadClassNames;
 
   // By workload class, and then by wait event.
   using Totals = std::array<std::array<double, runtime::kWaitEventCount>, kClassNames.size()>;

@@ -133,7 +133,9 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
 void execute_replication_command(Session& session, std::string_view text) {
   const ReplicationCommand command = parse_replication_command(text);
   // At peak load, each wakeup would otherwise queue behind hundreds of sessions.
-  runtime::Task::get_current().set_urgent(command.kind != Kind::kBackup);
+  runtime::Task::get_current().set_workload_class(command.kind == Kind::kBackup
+                                                      ? runtime::WorkloadClass::kBackground
+                                                      : runtime::WorkloadClass::kStream);
   session.get_transaction_block().check_not_failed();
   // The role can have lost the attribute since it connected.
   sql::Authorizer(*session.get_node().get_database().wait_for_committed_catalog(),

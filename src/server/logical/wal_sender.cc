@@ -33,6 +33,9 @@ constexpr size_t kMaxQueuedSize = 256 << 20;
 // The WAL that is decoded between two checks for input, and the most by which restart_lsn trails.
 constexpr Lsn kBatchSize = 256 << 10;
 
+// A stream that is further behind the applied WAL is background work, and delays no live stream.
+constexpr Lsn kMaxLiveLag = 16 << 20;
+
 // Debezium refuses a slot whose restart_lsn is after the last transaction that it has processed, so
 // restart_lsn stays at that transaction until this much WAL without output has followed it.
 constexpr Lsn kRestartMargin = 64 << 10;
@@ -328,6 +331,9 @@ class WalSender final : private decoding::MessageSink {
     batch_time_ = get_wall_time();
     buffer_size_ = DecodingMemory::get_buffer_size();
     const Lsn limit_lsn = applied_watermark_.get_lsn();
+    runtime::Task::get_current().set_workload_class(limit_lsn > reader_.get_lsn() + kMaxLiveLag
+                                                        ? runtime::WorkloadClass::kBackground
+                                                        : runtime::WorkloadClass::kStream);
     const Lsn batch_end_lsn = reader_.get_lsn() + kBatchSize;
     Lsn record_start_lsn = reader_.get_lsn();
     Lsn output_end_lsn = kInvalidLsn;

@@ -13,6 +13,15 @@
 #include "types/text.h"
 
 namespace walshift::server {
+namespace {
+
+// The class in which a session receives its next request.
+runtime::WorkloadClass get_idle_class(const SessionStatus& status) {
+  return status.is_replication ? runtime::WorkloadClass::kStream
+                               : runtime::WorkloadClass::kTransaction;
+}
+
+}  // namespace
 
 Session::Session(const ServerContext& server, protocol::Connection& connection,
                  SessionOptions options)
@@ -32,7 +41,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
   status_.cancel_process_id = options.cancel_process_id;
   status_.start_time = get_wall_time();
   status_.is_replication = options.is_replication;
-  status_.task->set_urgent(options.is_replication);
+  status_.task->set_workload_class(get_idle_class(status_));
   format_options_.object_names = &object_names_;
   format_options_.enums = &object_names_;
   settings_.set_default(Setting::kSessionAuthorization, status_.user_name);
@@ -54,6 +63,8 @@ Session::~Session() {
   deferred_advances_.reset();
   get_node().get_slot_service().end_session(status_.process_id);
   server_.sessions.remove_session(status_);
+  // The task can continue as a relay.
+  status_.task->set_workload_class(get_idle_class(status_));
 }
 
 node::SlotUser Session::get_slot_user() const {
@@ -219,6 +230,7 @@ void Session::begin_statement() {
   }
   is_statement_active_ = true;
   held_object_.reset();
+  status_.task->start_statement_budget();
   if (status_.state != SessionState::kActive) {
     // A cancel request that arrived while the session was idle has no effect.
     status_.task->clear_interrupts();
@@ -258,6 +270,7 @@ void Session::end_statement() {
     record_statement_duration();
   }
   status_.task->set_statement_deadline(kNoDeadline);
+  status_.task->set_workload_class(get_idle_class(status_));
   if (read_as_only_writer(status_.is_cancellation_disabled)) {
     const LockGuard lock(status_.mutex);
     status_.is_cancellation_disabled = false;

@@ -272,6 +272,7 @@ CursorPtr execute_copy(Session& session, const NodePtr& statement) {
   if ((*statement)["whereClause"]) {
     throw_unsupported("COPY FROM with WHERE");
   }
+  runtime::Task::get_current().set_workload_class(runtime::WorkloadClass::kBackground);
   const PreparedStatementPtr query = prepare_source_query(session, statement);
   const CopyOptions options = resolve_copy_options(*statement, *query);
   const uint64_t row_count = (*statement)["is_from"].get_boolean()

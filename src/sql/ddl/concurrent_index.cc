@@ -30,6 +30,7 @@ void check_outside_transaction_block(std::string_view command, Context& context)
 
 void backfill_index(Oid table_oid, Oid index_oid, transaction::Transaction& transaction,
                     bool skips_conflicts) {
+  runtime::Task::get_current().set_workload_class(runtime::WorkloadClass::kBackground);
   // A rewrite or truncation between two steps fills the index itself, and later steps are harmless.
   for (std::optional<std::string> key = ""; key;) {
     const catalog::TablePtr table =

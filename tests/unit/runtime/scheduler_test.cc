@@ -32,6 +32,54 @@ TEST(Scheduler, RunsAnUrgentCoroutineFirst) {
   EXPECT_EQ(order, (std::vector{2, 0, 1}));
 }
 
+TEST(Scheduler, PromotesAQueuedLockHolder) {
+  constexpr int kCoroutineCount = 100;
+  std::vector<int> order;
+  std::vector<std::shared_ptr<Task>> tasks;
+  Watermark watermark;
+  std::latch finished(kCoroutineCount);
+  EventLoop loop("test");
+  tasks.reserve(kCoroutineCount);
+  for (int index = 0; index < kCoroutineCount; ++index) {
+    tasks.push_back(loop.spawn([&, index] {
+      Task::get_current().set_workload_class(WorkloadClass::kBackground);
+      watermark.wait_for(1, kNoDeadline, Interrupts::kNone);
+      order.push_back(index);
+      std::this_thread::sleep_for(100us);
+      finished.count_down();
+    }));
+  }
+  loop.post([&] {
+    watermark.advance_to(1);
+    tasks[kCoroutineCount / 2]->set_blocking_others(true);
+  });
+  finished.wait();
+  // Only the credit of the background class precedes it.
+  EXPECT_LT(std::ranges::find(order, kCoroutineCount / 2) - order.begin(), 20);
+}
+
+TEST(Scheduler, DemotesOnlyAStatementThatComputesForLong) {
+  run_concurrently(1, [](EventLoop&, size_t) {
+    Task& task = Task::get_current();
+    const auto compute_until = [](TimePoint deadline) {
+      while (get_monotonic_time() < deadline) {
+        yield_if_due();
+      }
+    };
+    compute_until(make_deadline(10ms));
+    EXPECT_EQ(task.get_workload_class(), WorkloadClass::kTransaction);
+    task.start_statement_budget();
+    sleep_for(10ms);
+    compute_until(make_deadline(500us));
+    EXPECT_EQ(task.get_workload_class(), WorkloadClass::kTransaction);
+    while (task.get_workload_class() != WorkloadClass::kBackground) {
+      yield_if_due();
+    }
+    task.set_blocking_others(true);
+    EXPECT_EQ(task.get_effective_class(), WorkloadClass::kTransaction);
+  });
+}
+
 TEST(Scheduler, ReplacesStalledThreadsUpToTheLimit) {
   constexpr int kThreadCount = 4;
   std::mutex mutex;
