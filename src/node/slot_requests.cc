@@ -374,7 +374,8 @@ Lsn SlotService::find_oldest_pgoutput_start() const {
 }
 
 bool SlotService::prepare_snapshot(Scope scope, const std::string& name,
-                                   const runtime::Transport& client) {
+                                   const runtime::Transport& client,
+                                   const std::function<void()>& check_wait) {
   slot::validate_slot_name(name);
   const bool can_wait = get_cluster_version() >= kFormatVersion4;
   // Afterwards, the primary answers only once it has applied each change that the client has seen.
@@ -389,7 +390,7 @@ bool SlotService::prepare_snapshot(Scope scope, const std::string& name,
     synchronize_slots();
   }
   if (can_wait) {
-    wait_for_outdated_writers(name, client);
+    wait_for_outdated_writers(name, client, check_wait);
   }
   return can_wait;
 }
@@ -413,7 +414,8 @@ void SlotService::synchronize_local_snapshot(const std::string& name) {
 // later writers matter. A poll, unlike a deferred command, does not delay the node's other
 // commands.
 void SlotService::wait_for_outdated_writers(const std::string& name,
-                                            const runtime::Transport& client) {
+                                            const runtime::Transport& client,
+                                            const std::function<void()>& check_wait) {
   Lsn limit_lsn = kMaxLsn;  // Writers that begin after the first answer have every relevant change.
   for (Duration interval = kMinWriterPollInterval;;
        interval = std::min(2 * interval, kMaxWriterPollInterval)) {
@@ -430,6 +432,7 @@ void SlotService::wait_for_outdated_writers(const std::string& name,
           "changed",
           name);
     }
+    check_wait();
     runtime::pause_at_injection_point("snapshot_waits_for_writers");
     runtime::sleep_for(interval);
     check_client_connection(client);

@@ -267,8 +267,9 @@ class SlotService final : private slot::Environment {
   // newly published table from that snapshot and continue on an older pgoutput slot, which omits
   // the rows that were written before the table was published. So this waits for their writers.
   // Returns false if the cluster version does not permit that; the older slots then send the rows.
+  // `check_wait` is called between polls, and may throw.
   bool prepare_snapshot(slot::Scope scope, const std::string& name,
-                        const runtime::Transport& client);
+                        const runtime::Transport& client, const std::function<void()>& check_wait);
 
   // Returns the version of the applied slot records.
   FormatVersion get_cluster_version() const;
@@ -314,7 +315,8 @@ class SlotService final : private slot::Environment {
   void wait_for_remote_creations(TimePoint deadline);
   Lsn find_oldest_pgoutput_start() const;
   void synchronize_local_snapshot(const std::string& name);
-  void wait_for_outdated_writers(const std::string& name, const runtime::Transport& client);
+  void wait_for_outdated_writers(const std::string& name, const runtime::Transport& client,
+                                 const std::function<void()>& check_wait);
   void announce_slot_creation_unlocked(Term term) REQUIRES(mutex_);
   void run_maintenance();
   void apply_slot_record_unlocked(const wal::Record& record) REQUIRES(mutex_);

@@ -230,6 +230,29 @@ def test_wait_of_a_snapshot_ends(start_cluster, event):
         assert error is None and list_slots(node) == {"older", "other", "copy"}
 
 
+@pytest.mark.parametrize("setup, action, writer_statement, sql_state", [
+    ("SELECT pg_advisory_lock(1)", "EXPORT_SNAPSHOT", "SELECT pg_advisory_xact_lock(1)", "40P01"),
+    ("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK shop.keyless IN ACCESS SHARE MODE",
+     "USE_SNAPSHOT", "TRUNCATE shop.keyless", "40P01"),
+    ("SET lock_timeout = '100ms'", "EXPORT_SNAPSHOT", "SELECT", "55P03")])
+def test_wait_of_a_snapshot_has_the_limits_of_a_lock_wait(node, setup, action, writer_statement,
+                                                          sql_state):
+    node.execute(SCHEMA)
+    node.execute("SELECT pg_create_logical_replication_slot('older', 'pgoutput')")
+    with node.connect() as writer, ThreadPoolExecutor() as executor, open_cursor(node) as copier:
+        writer.execute("BEGIN; INSERT INTO shop.t VALUES (1, 0)")
+        node.execute("ALTER PUBLICATION q ADD TABLE shop.t")
+        copier.execute(setup)
+        write = executor.submit(writer.execute, writer_statement)
+        creation = executor.submit(copier.execute,
+                                   f"CREATE_REPLICATION_SLOT copy LOGICAL pgoutput {action}")
+        try:
+            assert creation.exception(10).pgcode == sql_state
+        finally:
+            copier.connection.cancel()
+    assert write.exception() is None and list_slots(node) == {"older"}
+
+
 @both_scopes
 def test_local_snapshot_beside_a_subscriber_needs_the_primary(start_cluster, scope):
     cluster = start_cluster(2)

@@ -3,8 +3,30 @@
 #include "decoding/decoder.h"
 #include "node/node.h"
 #include "server/session/session.h"
+#include "transaction/database.h"
+#include "transaction/primary_state.h"
 
 namespace walshift::server {
+namespace {
+
+// The lock table does not see a snapshot's wait for writers, so this applies its limits: the
+// session's lock_timeout, and after a second, an end to each wait that could be part of a deadlock.
+void check_snapshot_wait(Session& session, TimePoint start_time) {
+  const Duration elapsed = get_monotonic_time() - start_time;
+  const Duration timeout = session.get_settings().get_duration(Setting::kLockTimeout);
+  if (timeout > 0s && elapsed >= timeout) {
+    throw Error(sql_state::kLockNotAvailable, "canceling statement due to lock timeout");
+  }
+  const auto state =
+      session.get_node().get_database().find_primary_state(session.get_status().primary_term);
+  if (elapsed >= 1s && state && state->get_lock_table().is_blocking(session.get_process_id())) {
+    throw Error(sql_state::kDeadlockDetected,
+                "cannot wait for open transactions while a lock of this session blocks another")
+        .with_hint("Release this session's locks, and create the slot again.");
+  }
+}
+
+}  // namespace
 
 void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions options) {
   if (options.is_two_phase) {
@@ -32,9 +54,11 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
   }
 
   node::SlotService& service = session.get_node().get_slot_service();
-  const bool has_skipped_wait = creation.before_persist &&
-                                !service.prepare_snapshot(creation.scope, creation.name,
-                                                          session.get_connection().get_transport());
+  const bool has_skipped_wait =
+      creation.before_persist &&
+      !service.prepare_snapshot(
+          creation.scope, creation.name, session.get_connection().get_transport(),
+          std::bind_front(check_snapshot_wait, std::ref(session), get_monotonic_time()));
   creation.before_persist = [&, use_snapshot = std::move(creation.before_persist)](
                                 const transaction::SnapshotPtr& snapshot) {
     if (has_skipped_wait && service.get_cluster_version() >= kFormatVersion4) {

@@ -673,6 +673,23 @@ std::vector<int32_t> LockTable::list_blocking_processes(int32_t process_id) {
   return blockers;
 }
 
+bool LockTable::is_blocking(int32_t process_id) {
+  for (LockShard& shard : shards_) {
+    const LockGuard guard(shard.mutex);
+    for (const LockEntry* entry : shard.awaited_entries) {
+      for (const LockEntry::Holder& holder : entry->granted) {
+        if (holder.request->owner->process_id == process_id &&
+            std::ranges::any_of(entry->waiting, [&](const LockRequest* waiter) {
+              return is_conflict(*waiter, *holder.request);
+            })) {
+          return true;
+        }
+      }
+    }
+  }
+  return false;
+}
+
 std::map<Oid, LockWaitTotals> LockTable::collect_wait_totals(
     const std::function<bool(Oid)>& should_keep) {
   std::map<Oid, LockWaitTotals> sums;

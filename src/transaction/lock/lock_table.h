@@ -98,6 +98,8 @@ class LockTable {
   // Returns the sessions that hold, or are earlier in the queue for, a lock that conflicts with the
   // one for which `process_id` waits.
   std::vector<int32_t> list_blocking_processes(int32_t process_id);
+  // True if a session waits for a lock that `process_id` holds.
+  bool is_blocking(int32_t process_id);
   // Returns the finished waits by AcquireOptions::object_oid, and forgets those of the objects that
   // `should_keep` rejects.
   std::map<Oid, LockWaitTotals> collect_wait_totals(const std::function<bool(Oid)>& should_keep);
