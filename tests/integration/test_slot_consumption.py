@@ -3,8 +3,10 @@
 Where a plan could break that, the statement gets 0A000.
 """
 
+import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
+import asyncpg
 import pytest
 
 from harness.system import wait_until
@@ -19,6 +21,8 @@ SLOTS = "pg_replication_slots s"
 EVENT = "data LIKE 'table public.events%'"
 MATCH = "strpos(c.data, r.name) > 0"
 NAME = "substring(data FROM '''(e.)''')"
+BRANCHES = (f"SELECT 'feed' AS label, data FROM {FEED} UNION ALL"
+            " SELECT 'other', data FROM pg_logical_slot_get_changes('other', NULL, NULL)")
 COUNT_EVENTS = f"""
     SELECT slot_name, count(data) FILTER (WHERE {EVENT}) FROM {SLOTS}
     LEFT JOIN pg_logical_slot_peek_changes(slot_name, NULL, NULL) ON true GROUP BY 1"""
@@ -57,6 +61,13 @@ CONSTANT_CALLS = [
     " (SELECT 100), VARIADIC ARRAY['include-xids', 'off']) WHERE length(data) > 6",
     f"SELECT FROM (SELECT ({FEED}).lsn, ({FEED}).data) c WHERE {EVENT}",
     f"SELECT FROM (SELECT data FROM {FEED} UNION SELECT '') c WHERE {EVENT}",
+    f"SELECT label FROM (SELECT 'feed' AS label, data FROM {FEED}) c WHERE {EVENT} ORDER BY label",
+    f"SELECT FROM (SELECT 'feed ' || data AS line FROM {FEED}) c WHERE line LIKE '%events%'",
+    f"SELECT FROM {FEED} WHERE ({EVENT} OR random() > 1) AND (SELECT true)",
+    f"SELECT FROM routes r, {FEED} c WHERE {MATCH} AND length(r.name) > random()",
+    *(statement for clause in ("LIMIT ALL", "OFFSET 0", "LIMIT NULL OFFSET NULL") for statement in (
+        f"SELECT FROM {FEED} WHERE {EVENT} ORDER BY lsn {clause}",
+        f"SELECT FROM (SELECT data FROM {FEED} {clause}) c, routes r WHERE {MATCH} {clause}")),
     f"SELECT FROM unnest(ARRAY(SELECT data FROM {FEED})) data WHERE {EVENT}",
     f"SELECT generate_series(1, (SELECT count(*) FROM {FEED} WHERE {EVENT} LIMIT 1))",
     *(f"SELECT FROM {items} WHERE {condition}" for condition in (MATCH, f"name = {NAME}")
@@ -132,6 +143,8 @@ def test_select_list_consumes_the_selected_slots(backlog):
         f"{FEED} c, lower(data), routes", f"{FEED} c JOIN events e ON e.name = {NAME}, routes")),
     f"SELECT FROM {FEED}, routes r WHERE team = %s FOR UPDATE OF r SKIP LOCKED",
     f"WITH c AS (SELECT * FROM {FEED}) SELECT FROM c, routes WHERE team = %s",
+    f"SELECT FROM (SELECT FROM {FEED} OFFSET 0) c WHERE %s = 'search'",
+    f"SELECT FROM {FEED} WHERE EXISTS (SELECT FROM routes WHERE team = %s)",
     f"UPDATE routes SET team = data FROM {FEED} WHERE team = %s"])
 def test_call_beside_an_empty_item_consumes_nothing(backlog, statement, team, expected_events):
     backlog.execute(statement, [team])
@@ -165,6 +178,18 @@ REFUSED_CALLS = [
     f"SELECT FROM {SLOTS}, {CHANGES} GROUP BY slot_name HAVING slot_name LIKE 'f%'",
     f"SELECT FROM {SLOTS}, {CHANGES} c, pg_replication_slots t,"
     " pg_logical_slot_get_changes(t.slot_name, NULL, NULL) d WHERE c.data = d.data",
+    *(f"SELECT label FROM ({BRANCHES}) c {clauses}" for clauses in (
+        "WHERE label LIKE 'f%'", "WHERE label = 'feed'", "WHERE label = 'feed' OR data = ''",
+        "JOIN routes ON slot = label", "RIGHT JOIN routes ON slot = label",
+        "WHERE label IN (SELECT slot FROM routes)", "GROUP BY label HAVING label = 'feed'",
+        ", LATERAL (SELECT WHERE label = 'feed') x")),
+    f"SELECT FROM (SELECT upper(label) AS name FROM ({BRANCHES}) c) d WHERE name = 'FEED'",
+    f"SELECT FROM (SELECT 'feed' AS label FROM {FEED}) c WHERE label = 'other'",
+    f"DELETE FROM routes USING ({BRANCHES}) c WHERE slot = label",
+    *(f"SELECT FROM {items} WHERE {guard}"
+      for guard in ("(SELECT pg_is_in_recovery())", "NOT pg_try_advisory_xact_lock(1)")
+      for items in (FEED, f"(SELECT * FROM {FEED}) c", f"{SLOTS}, {CHANGES}")),
+    f"SELECT FROM routes, {FEED} WHERE length(name) < random()",
     # The call could run repeatedly.
     f"SELECT FROM routes JOIN {SLOTS} ON slot = slot_name, {CHANGES}",
     f"SELECT FROM {SLOTS} LEFT JOIN routes ON slot = slot_name, {CHANGES}",
@@ -244,6 +269,26 @@ def test_cursor_with_hold_consumes_only_fetched_rows(backlog, fetch, expected_ev
                       "CLOSE c"):
         backlog.execute(statement)
     assert count_events(backlog) == expected_events
+
+
+@pytest.mark.parametrize("row_limit", [2, 3])
+@pytest.mark.parametrize("statement, is_stored", [
+    (f"UPDATE routes r SET team = '' FROM {FEED} c WHERE {MATCH} RETURNING data", False),
+    (f"DELETE FROM routes r USING {FEED} c WHERE {MATCH} RETURNING lsn", False),
+    (f"WITH c AS (SELECT * FROM {FEED}) INSERT INTO copies SELECT name FROM routes"
+     " RETURNING (SELECT min(data) FROM c WHERE strpos(data, copies.data) > 0)", False),
+    (f"INSERT INTO copies SELECT data FROM {FEED} WHERE {EVENT} RETURNING data", True)])
+def test_write_consumes_only_stored_or_fetched_rows(shared_node, backlog, statement, is_stored,
+                                                    row_limit):
+    async def fetch_rows():
+        connection = await asyncpg.connect(host="127.0.0.1", port=shared_node.port, user="postgres",
+                                           password=shared_node.password)
+        async with connection.transaction():
+            assert len(await (await connection.cursor(statement)).fetch(row_limit)) == row_limit
+        await connection.close()
+
+    asyncio.run(fetch_rows())
+    assert count_events(backlog) == (CONSUMED if is_stored or row_limit == 3 else UNCONSUMED)
 
 
 def test_later_statement_returns_the_rows_after_a_limit(backlog):

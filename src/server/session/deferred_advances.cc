@@ -44,8 +44,9 @@ void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, slot::Slo
       call.receivers.push_back(*std::move(scan));
     }
     for (const PortalPtr& portal : session_.get_statements().list_running_portals()) {
-      // A statement with RETURNING stores all rows, however many its client fetches.
-      if (portal->get_statement().is_select() || portal->get_statement().get_plan() == nullptr) {
+      // A write that returns only its target's rows has stored them, however many are fetched.
+      const sql::PlanPtr& plan = portal->get_statement().get_plan();
+      if (plan == nullptr || plan->returns_consumed_changes()) {
         call.receivers.push_back({portal, portal->watch_end()});
       }
     }

@@ -48,6 +48,9 @@ class Plan {
   // True for SELECT, which may have no columns, and for statements with RETURNING.
   virtual bool returns_rows() const = 0;
   virtual const std::vector<ResultColumn>& get_result_columns() const = 0;
+  // True if the statement consumes a slot and its result has more than rows of its target table,
+  // so that an unfetched row would be lost.
+  virtual bool returns_consumed_changes() const { return false; }
 
   // The compute_query_id of the statement's text, computed at the first call.
   int64_t get_query_id() const;

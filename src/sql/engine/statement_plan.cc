@@ -182,6 +182,7 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
       list_result_columns(query != nullptr ? std::span(query->outputs).first(query->visible_count)
                                            : target_->returning);
   const Usage usage(bound_);
+  returns_consumed_changes_ = sql::returns_consumed_changes(bound_, usage);
   is_large_ = usage.expression_size > kMaxSmallExpressionSize;
   const size_t table_count =
       usage.table_items.size() + (target_item_.table ? 1 : 0) + bound_.writing_tables.size();

@@ -33,6 +33,7 @@ class StatementPlan final : public Plan {
   bool is_ddl() const override { return false; }
   bool returns_rows() const override { return target_ == nullptr || !result_columns_.empty(); }
   const std::vector<ResultColumn>& get_result_columns() const override { return result_columns_; }
+  bool returns_consumed_changes() const override { return returns_consumed_changes_; }
 
   // The `parameter_oids` of the constructor.
   std::span<const Oid> get_declared_oids() const { return declared_oids_; }
@@ -112,6 +113,7 @@ class StatementPlan final : public Plan {
   std::shared_ptr<const PhysicalPlan> fixed_plan_;
   mutable PlanVariants variants_;
   bool is_large_ = false;
+  bool returns_consumed_changes_ = false;
   bool has_source_tables_ = false;
   bool locks_scanned_rows_ = false;
   bool lacks_replica_identity_ = false;

@@ -32,6 +32,16 @@ bool has_constant_target(const Expression& call) {
          is_foldable(call.arguments[0]);
 }
 
+// False for ALL and NULL, and for 0 if `is_offset`.
+bool can_discard_rows(const std::optional<Expression>& count, bool is_offset) {
+  if (!count) {
+    return false;
+  }
+  const Expression& value = remove_key_preserving_casts(*count);
+  return value.kind != ExpressionKind::kConstant ||
+         !(value.value.is_null() || (is_offset && value.value.get_integer() == 0));
+}
+
 [[noreturn]] void refuse_call(const Function& function, std::string_view position) {
   throw Error(sql_state::kFeatureNotSupported, "{} {} is not supported", function.name, position)
       .with_hint(function.effect == Effect::kConsumesChanges
@@ -88,20 +98,33 @@ class JoinList {
   // True if conditions or arguments connect each later item to the lateral item `index`. Any other
   // could be empty, and so discard all of its rows unseen.
   bool connects_later_items(size_t index) const {
+    return find_connected_items(index, index).size() == items_.size() - index;
+  }
+
+  // True if `usage` reads only items that nothing connects to the item `index`, or no row at all.
+  bool is_unrelated(const Usage& usage, size_t index) const {
+    const std::set<size_t> indexes = find_indexes(usage);
+    if (indexes.empty()) {
+      return !usage.is_correlated();
+    }
+    return !find_connected_items(index, 0).contains(*indexes.begin());
+  }
+
+ private:
+  std::set<size_t> find_connected_items(size_t index, size_t min_index) const {
     std::set<size_t> connected{index};
     for (size_t old_size = 0; old_size != connected.size();) {
       runtime::yield_if_due();
       old_size = connected.size();
       for (const std::set<size_t>& link : links_) {
         if (std::ranges::any_of(link, [&](size_t each) { return connected.contains(each); })) {
-          connected.insert(link.lower_bound(index), link.end());
+          connected.insert(link.lower_bound(min_index), link.end());
         }
       }
     }
-    return connected.size() == items_.size() - index;
+    return connected;
   }
 
- private:
   void add_item(const FromItem& item) {
     if (item.kind != FromKind::kJoin || item.is_nullable_child(0)) {
       add_whole_item(item);
@@ -172,7 +195,9 @@ class EffectChecker {
       return;
     }
     position.is_correlated |= is_correlated;
-    position.is_limited |= query.offset || (query.limit && !streams_one_call(query));
+    position.is_limited |=
+        can_discard_rows(query.offset, /*is_offset=*/true) ||
+        (can_discard_rows(query.limit, /*is_offset=*/false) && !streams_one_call(query));
     for (const RowFunction& function : query.row_functions) {
       check_row_function(function.call, position);
       if (is_consuming_call(function.call) && !position.is_top_level &&
@@ -191,6 +216,10 @@ class EffectChecker {
     if (query.from) {
       position.is_top_level &= !query.having;
       check_from(*query.from, query.where, position);
+      for (const GroupKey& key : query.group_keys) {
+        add_label(key.variable, key.expression);
+      }
+      check_label_use(query.having);
     }
   }
 
@@ -295,6 +324,10 @@ class EffectChecker {
       if (list.is_lateral(index)) {
         check_lateral_item(list, index, position);
       }
+      check_volatile_conditions(list, index);
+      if (list.is_lateral(index) && list.get_items()[index]->kind != FromKind::kFunction) {
+        check_label_use(*list.get_items()[index]);
+      }
     }
     // The caller has checked `where`, which ends the list.
     const Expressions& conjuncts = list.get_conjuncts();
@@ -302,6 +335,51 @@ class EffectChecker {
         conjuncts.size() - (where ? split_conjunction(*where).size() : 0);
     for (const Expression* conjunct : std::span(conjuncts).first(join_conjunct_count)) {
       check_expression(*conjunct, position);
+    }
+    for (const Expression* conjunct : conjuncts) {
+      check_label_use(*conjunct);
+    }
+  }
+
+  // A volatile condition runs after the joins, so unlike any other it cannot prevent a call.
+  [[gnu::noinline]] static void check_volatile_conditions(const JoinList& list, size_t index) {
+    const Function* function = Usage(*list.get_items()[index]).consuming_function;
+    if (function == nullptr) {
+      return;
+    }
+    for (const Expression* conjunct : list.get_conjuncts()) {
+      runtime::yield_if_due();
+      const Usage usage(*conjunct);
+      if (usage.is_volatile && usage.consuming_function == nullptr &&
+          list.is_unrelated(usage, index)) {
+        refuse_call(*function, "under a volatile condition that is unrelated to its rows");
+      }
+    }
+  }
+
+  // Records `variable`, which receives `expression`, if it is a label.
+  [[gnu::noinline]] void add_label(VariableIndex variable, const Expression& expression) {
+    const Usage usage(expression);
+    if (usage.consuming_function == nullptr && !usage.is_correlated(labels_)) {
+      labels_.insert(variable);
+    }
+  }
+
+  [[gnu::noinline]] void add_item_labels(const FromItem& item, const Query& query) {
+    if (const Function* function = Usage(query).consuming_function) {
+      labeled_function_ = function;
+      for (size_t index = 0; index < query.visible_count; ++index) {
+        runtime::yield_if_due();
+        add_label(item.variables.first + index, query.outputs[index].expression);
+      }
+    }
+  }
+
+  // A condition on a label appears to select calls, but each call runs before it.
+  [[gnu::noinline]] void check_label_use(const auto& part) const {
+    if (labeled_function_ != nullptr && Usage(part).reads_any(labels_)) {
+      refuse_call(*labeled_function_,
+                  "in a subquery whose constant column an enclosing condition reads");
     }
   }
 
@@ -366,9 +444,11 @@ class EffectChecker {
     }
     if (item.condition) {
       check_expression(*item.condition, position);
+      check_label_use(*item.condition);
     }
     for (const Query* query : list_item_queries(item)) {
       check_query(*query, position);
+      add_item_labels(item, *query);
     }
     for (const std::vector<Expression>& row : item.rows) {
       for (const Expression& value : row) {
@@ -390,6 +470,9 @@ class EffectChecker {
 
   absl::flat_hash_set<const CommonTable*> checked_tables_;
   std::vector<std::pair<const CommonTable*, Position>> limited_tables_;
+  // The labels: columns of consuming subqueries that have one value for all rows of a call.
+  VariableSet labels_;
+  const Function* labeled_function_ = nullptr;
   StackGuard stack_guard_;
 };
 
@@ -408,6 +491,17 @@ void check_statement_effects(const BoundStatement& statement, bool discards_rows
     checker.check_body(*body);
   }
   checker.check_limited_tables();
+}
+
+bool returns_consumed_changes(const BoundStatement& statement, const Usage& usage) {
+  const ModifyTarget* target = find_target(statement.body);
+  if (usage.consuming_function == nullptr || target == nullptr) {
+    return usage.consuming_function != nullptr;
+  }
+  VariableSet target_variables = make_variable_set(target->old_row);
+  target_variables.merge(make_variable_set(target->new_row));
+  const Usage returning(target->returning);
+  return returning.consuming_function != nullptr || returning.is_correlated(target_variables);
 }
 
 void check_view_effects(const Query& definition) {
