@@ -59,6 +59,10 @@ primary logs the oldest such writer, and repeats that at intervals that grow fro
 primary defers would have delayed all later slot commands of that node. The wait precedes the creation, so it retains
 no WAL. The cost of the registration, two short locks per writing transaction, was not measured.
 
+The lock table cannot see a poll, so the first version hung both sides when the writer needed a lock of the creating
+session. Finding the exact cycle would need the writers' identities in the sync command. Instead, a creation that
+has waited for 1 s fails with 40P01 if its locks block any session; subscribers hold no lock at that point.
+
 A primary of 0.3.0 cannot answer, so the old rule stays below cluster version 4 and for the WAL written there. It now
 chooses the columns for each row too.
 
