@@ -15,8 +15,6 @@
 #include "runtime/crash_report.h"
 #include "runtime/signals.h"
 #include "runtime/worker.h"
-#include "server/accounting/statement_views.h"
-#include "server/accounting/time_accounting.h"
 #include "server/client_listener.h"
 #include "server/cluster_creation.h"
 #include "server/http/credentials.h"
@@ -27,6 +25,7 @@
 #include "server/relay/resume_reporter.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
+#include "server/session/time_accounting.h"
 #include "server/statistics_task.h"
 #include "server/subscription/service.h"
 #include "server/subscription/views.h"
@@ -35,6 +34,7 @@
 #include "server/system/cluster_settings.h"
 #include "server/system/cursor_view.h"
 #include "server/system/lock_views.h"
+#include "server/system/statement_views.h"
 
 namespace walshift::server {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <charconv>
 
-#include "server/accounting/time_accounting.h"
 #include "server/session/session.h"
+#include "server/session/time_accounting.h"
 #include "sql/access/privileges.h"
 #include "sql/executor/stored_cursor.h"
 #include "sql/parser/query_normalization.h"

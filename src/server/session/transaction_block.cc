@@ -4,9 +4,9 @@
 
 #include "common/activity_counters.h"
 #include "node/node.h"
-#include "server/accounting/time_accounting.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
+#include "server/session/time_accounting.h"
 #include "sql/executor/foreign_keys.h"
 #include "sql/executor/index_evaluator.h"
 #include "transaction/database.h"

@@ -1,6 +1,6 @@
 #include "node/node.h"
-#include "server/accounting/wait_sampler.h"
 #include "server/session/session.h"
+#include "server/session/wait_sampler.h"
 #include "server/system/administration.h"
 #include "sql/system/relation_builder.h"
 

@@ -1,4 +1,4 @@
-#include "server/accounting/wait_sampler.h"
+#include "server/session/wait_sampler.h"
 
 #include <random>
 

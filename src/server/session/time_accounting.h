@@ -2,7 +2,7 @@
 
 #include "server/accounting/commit_times.h"
 #include "server/accounting/statement_statistics.h"
-#include "server/accounting/wait_sampler.h"
+#include "server/session/wait_sampler.h"
 
 namespace walshift::server {
 

@@ -1,9 +1,9 @@
-#include "server/accounting/statement_views.h"
+#include "server/system/statement_views.h"
 
 #include <cmath>
 
-#include "server/accounting/time_accounting.h"
 #include "server/session/session.h"
+#include "server/session/time_accounting.h"
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
 
