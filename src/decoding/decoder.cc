@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "decoding/backfill_writer.h"
 #include "decoding/change_values.h"
 #include "decoding/output_plugin.h"
 #include "runtime/task.h"
@@ -50,8 +51,10 @@ class Decoder::Implementation {
         state_(std::move(state)),
         plugin_(get_plugin_factory(plugin_name)(state_, options)) {
     if (!state_.is_dry_run && plugin_->can_filter_fail(true)) {
-      dry_run_ = std::make_unique<Implementation>(
-          history, plugin_name, options, StreamState{discarding_sink_, state_.environment, true});
+      StreamState dry_run_state{discarding_sink_, state_.environment, true};
+      dry_run_state.environment.backfill = nullptr;
+      dry_run_ =
+          std::make_unique<Implementation>(history, plugin_name, options, std::move(dry_run_state));
     }
   }
 
@@ -59,7 +62,21 @@ class Decoder::Implementation {
   const StreamState& get_state() const { return state_; }
   void check_start(Lsn start_lsn) const { plugin_->check_start(history_, start_lsn); }
 
-  bool is_inside_transaction() const { return chunk_reader_ || remaining_entries_; }
+  bool is_inside_transaction() const {
+    return chunk_reader_ || remaining_entries_ || backfill_writer_.is_inside_transaction();
+  }
+
+  // The consumer then lacks rows that other streams' consumers have.
+  bool is_copying() const { return backfill_ != nullptr && backfill_->is_copying(); }
+
+  void decode_slot_record(const wal::Record& record) {
+    if (auto command = backfill_ != nullptr ? backfill_->read_request(record) : std::nullopt) {
+      const runtime::InterruptDeferral deferral;
+      state_.commit_catalog = nullptr;
+      set_catalog(history_.get_catalog_at(record.end_lsn));
+      backfill_writer_.write_request(record, *std::move(command));
+    }
+  }
 
   void decode_transaction(const wal::Record& record) {
     // An interrupt must not end the stream inside a transaction.
@@ -109,6 +126,9 @@ class Decoder::Implementation {
   // Decodes at most one chunk.
   void continue_transaction() {
     const runtime::InterruptDeferral deferral;
+    if (backfill_writer_.is_inside_transaction()) {
+      return backfill_writer_.continue_transaction();
+    }
     if (remaining_entries_) {
       if (decode_entries(remaining_entries_->read_entry(), *remaining_entries_)) {
         remaining_entries_.reset();
@@ -137,6 +157,7 @@ class Decoder::Implementation {
     old_row_.clear();
     new_row_.clear();
     plugin_->release_memory();
+    backfill_writer_.release_memory();
     if (chunk_reader_ && chunk_reader_->is_at_record_end()) {
       chunk_reader_->release_memory();
     }
@@ -152,7 +173,14 @@ class Decoder::Implementation {
     uses_recorded_publications_ = false;
     omits_changes_ = false;
     state_.commit_catalog = nullptr;
-    state_.is_output_reusable = !has_publications;  // Else it depends on the slot.
+    state_.is_output_reusable = !has_publications && !is_copying();  // Else it depends on the slot.
+    if (backfill_ != nullptr) {
+      backfill_->begin_transaction(record.end_lsn);
+      state_.has_backfill = backfill_->get_state().mode != slot::BackfillMode::kNone;
+      if (dry_run_) {
+        dry_run_->state_.has_backfill = state_.has_backfill;
+      }
+    }
     state_.dependencies.described_table_oids.clear();
     state_.commit = header;
     state_.end_lsn = record.end_lsn;
@@ -197,6 +225,13 @@ class Decoder::Implementation {
   }
 
   void commit_transaction() {
+    if (is_copying()) {
+      if (std::vector<Oid> oids = backfill_->finish_transaction(*state_.catalog); !oids.empty()) {
+        // In a chunked transaction, change_lsn is still that of the last entry.
+        state_.change_lsn += chunk_reader_ ? 1 : 0;
+        plugin_->write_truncation({std::move(oids)}, /*is_backfill=*/true);
+      }
+    }
     state_.change_lsn = state_.end_lsn;
     plugin_->commit_transaction();
   }
@@ -211,9 +246,10 @@ class Decoder::Implementation {
   }
 
   // A slot that starts after the first write keeps the publications of the commit, because its
-  // consumer may have copied their tables from a snapshot that lacks this transaction.
+  // consumer may have copied their tables from a snapshot that lacks this transaction. The same
+  // holds for the chunks of a backfill.
   void select_publications(const transaction::WritePublications& publications) {
-    if (state_.environment.slot_start_lsn > publications.write_lsn) {
+    if (state_.has_backfill || state_.environment.slot_start_lsn > publications.write_lsn) {
       return;
     }
     uses_recorded_publications_ = true;
@@ -229,7 +265,21 @@ class Decoder::Implementation {
     if (state_.commit_catalog) {
       state_.commit_catalog = state_.commit_catalog->apply_changes(changes);
     }
-    set_catalog(state_.catalog->apply_changes(changes));
+    catalog::CatalogPtr catalog = state_.catalog->apply_changes(changes);
+    if (backfill_ != nullptr) {
+      backfill_->apply_catalog_changes(*state_.catalog, *catalog, changes);
+    }
+    set_catalog(std::move(catalog));
+  }
+
+  void decode_truncation(const transaction::Truncation& truncation) {
+    if (backfill_ != nullptr) {
+      backfill_->apply_truncation(truncation);
+    }
+    if (!omits_changes_ &&
+        (backfill_ == nullptr || backfill_->get_state().mode != slot::BackfillMode::kWaiting)) {
+      plugin_->write_truncation(truncation, /*is_backfill=*/false);
+    }
   }
 
   void replace_publications(std::string_view encoded) {
@@ -247,8 +297,12 @@ class Decoder::Implementation {
       case EntryType::kPut:
         omits_changes_ |= state_.is_local_only && transaction::is_origin_key(entry.key);
         return;
-      case EntryType::kPatch:
       case EntryType::kErase:
+        if (is_copying()) {
+          erased_key_ = entry.key;
+        }
+        return;
+      case EntryType::kPatch:
       case EntryType::kSessionTag:
       case EntryType::kPutValue:
       case EntryType::kRetireValue:
@@ -258,7 +312,7 @@ class Decoder::Implementation {
       case EntryType::kWritePublications:
         return select_publications(transaction::decode_write_publications(entry.value));
       case EntryType::kFirstPublications:
-        uses_recorded_publications_ = state_.environment.is_cluster_slot;
+        uses_recorded_publications_ = state_.environment.is_cluster_slot && !state_.has_backfill;
         [[fallthrough]];
       case EntryType::kLaterPublications:
         if (uses_recorded_publications_) {
@@ -273,10 +327,7 @@ class Decoder::Implementation {
       case EntryType::kDelete:
         return decode_row_change(ChangeKind::kDelete, entry);
       case EntryType::kTruncate:
-        if (!omits_changes_) {
-          plugin_->write_truncation(transaction::decode_truncation(entry.value));
-        }
-        return;
+        return decode_truncation(transaction::decode_truncation(entry.value));
       case EntryType::kMessage:
         return plugin_->write_logical_message(transaction::decode_message(entry.value));
     }
@@ -285,6 +336,16 @@ class Decoder::Implementation {
   void decode_row_change(ChangeKind kind, const Entry& entry) {
     if (omits_changes_) {
       return;
+    }
+    if (is_copying()) [[unlikely]] {
+      // As with a row filter, a key update across the copy's position is an insert or a delete.
+      const bool is_key_copied = backfill_->is_key_copied(entry.table_oid, entry.key);
+      if (entry.type == EntryType::kKeyUpdate &&
+          is_key_copied != backfill_->is_key_copied(entry.table_oid, erased_key_)) {
+        kind = is_key_copied ? ChangeKind::kInsert : ChangeKind::kDelete;
+      } else if (!is_key_copied) {
+        return;
+      }
     }
     const catalog::Table* table = state_.catalog->find_table(entry.table_oid);
     if (table == nullptr) {
@@ -318,6 +379,9 @@ class Decoder::Implementation {
   types::Row old_row_;
   types::Row new_row_;
   const std::shared_ptr<ChangeValues> values_ = std::make_shared<ChangeValues>(state_.environment);
+  BackfillTracker* const backfill_ = state_.environment.backfill;
+  BackfillWriter backfill_writer_{state_, *plugin_, *values_};
+  std::string erased_key_;  // During a copy: the old key, if the next entry is a key update.
   std::optional<transaction::ChunkReader> chunk_reader_;
   // The part of a single record that is left for continue_transaction.
   std::string remaining_payload_;
@@ -357,6 +421,8 @@ void Decoder::decode_record(const wal::Record& record) {
     implementation_->decode_transaction(record);
   } else if (record.type == wal::RecordType::kCommit) {
     implementation_->begin_chunked_transaction(record);
+  } else if (record.type == wal::RecordType::kSlot) {
+    implementation_->decode_slot_record(record);
   }
 }
 
@@ -372,7 +438,8 @@ const OutputDependencies* Decoder::get_output_dependencies() const {
 }
 
 bool Decoder::can_reuse_output(const OutputDependencies& dependencies) const {
-  return dependencies.catalog == implementation_->get_state().catalog &&
+  return !implementation_->is_copying() &&
+         dependencies.catalog == implementation_->get_state().catalog &&
          std::ranges::all_of(dependencies.described_table_oids, [&](Oid table_oid) {
            return implementation_->get_plugin().is_table_described(table_oid);
          });

@@ -10,6 +10,7 @@
 #include "catalog/history.h"
 #include "common/identifiers.h"
 #include "decoding/output_queue.h"
+#include "transaction/snapshot.h"
 #include "types/format.h"
 #include "wal/record.h"
 
@@ -23,6 +24,12 @@ class Wal;
 }  // namespace walshift::wal
 
 namespace walshift::decoding {
+
+class BackfillTracker;
+
+// The xid of the transactions of a backfill: PostgreSQL's FrozenTransactionId, which stands for
+// rows that every snapshot has.
+inline constexpr Xid kBackfillXid = 2;
 
 struct PluginOption {
   std::string name;
@@ -76,6 +83,11 @@ struct DecoderEnvironment {
   // Required for wal2json's include-default; see sql/binder/display.h.
   std::function<std::optional<std::string>(const catalog::Catalog&, const catalog::Column&)>
       format_default;
+  // If set, the decoder passes it each record, and delivers the slot's backfill. That requires the
+  // next two, `wal`, `store` and `spill_directory`.
+  BackfillTracker* backfill = nullptr;
+  std::function<transaction::SnapshotPtr()> get_snapshot;  // The node's newest.
+  std::function<void(const catalog::Catalog&, const catalog::Table&)> check_select_privilege;
 };
 
 // The stream state on which the output of one transaction relies.
@@ -99,13 +111,13 @@ class Decoder {
   // Throws if the options do not fit the catalog, for a stream that starts at `start_lsn`.
   void check_start(Lsn start_lsn) const;
 
-  // Emits the whole transaction of `record`, and ignores records that are not transactions. Pass
-  // applied records, in log order. Throws XX000 for a lean transaction. After any exception the
-  // decoder must be discarded.
+  // Emits the whole transaction of `record`, which can be a backfill request, and ignores other
+  // records. Pass applied records, in log order. Throws XX000 for a lean transaction. After any
+  // exception the decoder must be discarded.
   //
-  // The call only begins a transaction that is chunked or has many external values. The caller then
-  // retains those, and calls continue_transaction, which does a bounded amount of work, until the
-  // transaction has ended.
+  // The call only begins a transaction that is chunked, has many external values or is a chunk of a
+  // backfill. The caller then retains its WAL and values, and calls continue_transaction, which
+  // does a bounded amount of work, until the transaction has ended.
   void decode_record(const wal::Record& record);
   void continue_transaction();
   bool is_inside_transaction() const;

@@ -20,7 +20,7 @@ bool RowChange::has_old_identity() const {
 
 bool RowChange::is_selected_by(const catalog::PublishedActions& actions) const {
   if (kind == ChangeKind::kInsert) {
-    return actions.has_insert;
+    return actions.has_insert || is_backfill;
   }
   return kind == ChangeKind::kUpdate ? actions.has_update : actions.has_delete;
 }

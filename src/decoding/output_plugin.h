@@ -16,6 +16,7 @@ struct RowChange {
   const catalog::Table& table;
   const types::Row* old_row = nullptr;  // Null for an insert.
   const types::Row* new_row = nullptr;  // Null for a delete.
+  bool is_backfill = false;             // An existing row, which is sent whatever the actions are.
 
   // True if PostgreSQL would log the old row's replica identity: for a delete, for an update that
   // changes it, and for every update under REPLICA IDENTITY FULL.
@@ -30,6 +31,7 @@ struct StreamState {
   DecoderEnvironment environment;
   bool is_dry_run = false;     // Only the errors of publication filters matter.
   bool is_local_only = false;  // Omits the changes that subscriptions have applied.
+  bool has_backfill = false;   // The slot is a backfill slot, or has had a resync.
   catalog::CatalogPtr catalog;
   // If set, its publications apply to the current transaction in addition to those of `catalog`.
   // Only for WritePublications::has_later_slot.
@@ -67,12 +69,16 @@ class OutputPlugin {
   // True if the client has the description of the table `table_oid` of `state.catalog`.
   virtual bool is_table_described(Oid /*table_oid*/) const { return true; }
 
+  // False if no row of `table` is sent.
+  virtual bool is_table_selected(const catalog::Table& /*table*/) { return true; }
+
   // True if a publication filter could throw in a transaction that starts with `state.catalog`.
   virtual bool can_filter_fail(bool /*changes_catalog*/) const { return false; }
 
   virtual void begin_transaction() = 0;
   virtual void write_row_change(const RowChange& change) = 0;
-  virtual void write_truncation(const transaction::Truncation& truncation) = 0;
+  // `is_backfill` is set if a copy begins again, which is sent whatever the actions are.
+  virtual void write_truncation(const transaction::Truncation& truncation, bool is_backfill) = 0;
   virtual void write_logical_message(const transaction::LogicalMessage& message) = 0;
   virtual void commit_transaction() = 0;
 

@@ -138,6 +138,10 @@ class PgoutputPlugin final : public OutputPlugin {
     return entry != tables_.end() && entry->second.described_columns != nullptr;
   }
 
+  bool is_table_selected(const catalog::Table& table) override {
+    return !publications_.list_rules(table).empty();
+  }
+
   bool can_filter_fail(bool changes_catalog) const override {
     return publications_.has_row_filter() || changes_catalog;
   }
@@ -181,12 +185,12 @@ class PgoutputPlugin final : public OutputPlugin {
     send_output();
   }
 
-  void write_truncation(const transaction::Truncation& truncation) override {
+  void write_truncation(const transaction::Truncation& truncation, bool is_backfill) override {
     std::vector<Oid> published_oids;
     for (const Oid oid : truncation.table_oids) {
       const catalog::Table& table = *state_.catalog->find_table(oid);
       TableState& table_state = get_table_state(table);
-      if (const ColumnSet* columns = table_state.filter.select_truncation_columns()) {
+      if (const ColumnSet* columns = table_state.filter.select_truncation_columns(is_backfill)) {
         send_begin_once();
         send_relation_once(table, table_state, *columns);
         published_oids.push_back(oid);

@@ -84,10 +84,10 @@ const ColumnSet* PublicationFilter::select_columns(const RowChange& change, cons
   return selected;
 }
 
-const ColumnSet* PublicationFilter::select_truncation_columns() {
+const ColumnSet* PublicationFilter::select_truncation_columns(bool is_backfill) {
   const ColumnSet* selected = nullptr;
   for (const Rule& rule : rules_) {
-    if (rule.definition.actions.has_truncate) {
+    if (rule.definition.actions.has_truncate || is_backfill) {
       selected = merge_columns(selected, rule.column_set);
     }
   }

@@ -31,8 +31,8 @@ class PublicationFilter {
   // RowFilterError if no rule selects the row and the filter of one fails.
   const ColumnSet* select_columns(const RowChange& change, const types::Row* row);
 
-  // Returns null if no rule publishes a truncation.
-  const ColumnSet* select_truncation_columns();
+  // Returns null if no rule publishes a truncation. Every rule publishes that of a backfill.
+  const ColumnSet* select_truncation_columns(bool is_backfill);
 
  private:
   struct Rule {

@@ -72,7 +72,7 @@ class TestDecodingPlugin final : public OutputPlugin {
     send_output();
   }
 
-  void write_truncation(const transaction::Truncation& truncation) override {
+  void write_truncation(const transaction::Truncation& truncation, bool /*is_backfill*/) override {
     send_begin_once();
     for (const Oid oid : truncation.table_oids) {
       output_ += output_.empty() ? "table " : ", ";

@@ -54,6 +54,19 @@ class Wal2jsonPlugin : public OutputPlugin {
     write_selected_change(change, layout);
   }
 
+  bool is_table_selected(const catalog::Table& table) final {
+    return get_layout(table).is_selected;
+  }
+
+  void write_truncation(const transaction::Truncation& truncation, bool is_backfill) final {
+    for (const Oid oid : truncation.table_oids) {
+      const TableLayout& layout = get_layout(*state_.catalog->find_table(oid));
+      if (layout.is_selected && (settings_.actions.has_truncate || is_backfill)) {
+        write_selected_truncation(layout);
+      }
+    }
+  }
+
   void write_logical_message(const transaction::LogicalMessage& message) final {
     if (settings_.message_prefixes.accepts_name({message.prefix})) {
       write_selected_message(message);
@@ -62,6 +75,7 @@ class Wal2jsonPlugin : public OutputPlugin {
 
  protected:
   virtual void write_selected_change(const RowChange& change, const TableLayout& layout) = 0;
+  virtual void write_selected_truncation(const TableLayout& layout) = 0;
   virtual void write_selected_message(const transaction::LogicalMessage& message) = 0;
 
   const TableLayout& get_layout(const catalog::Table& table) {
@@ -212,9 +226,6 @@ class TransactionFormat final : public Wal2jsonPlugin {
     begin_changes(settings_.writes_in_chunks);
   }
 
-  // wal2json omits truncations from this format.
-  void write_truncation(const transaction::Truncation&) override {}
-
   void commit_transaction() override {
     output_ += settings_.is_pretty ? "\t" : "";
     json_.end_array();
@@ -223,6 +234,15 @@ class TransactionFormat final : public Wal2jsonPlugin {
   }
 
  private:
+  // wal2json omits truncations from this format, but a backfill is wrong without them.
+  void write_selected_truncation(const TableLayout& layout) override {
+    if (state_.has_backfill) {
+      begin_change("truncate");
+      write_table_name(layout);
+      end_change();
+    }
+  }
+
   void write_selected_change(const RowChange& change, const TableLayout& layout) override {
     constexpr std::string_view kKindNames[] = {"insert", "update", "delete"};
     begin_change(kKindNames[static_cast<int>(change.kind)]);
@@ -342,18 +362,13 @@ class RowFormat final : public Wal2jsonPlugin {
   void begin_transaction() override { write_boundary("B"); }
   void commit_transaction() override { write_boundary("C"); }
 
-  void write_truncation(const transaction::Truncation& truncation) override {
-    for (const Oid oid : truncation.table_oids) {
-      const TableLayout& layout = get_layout(*state_.catalog->find_table(oid));
-      if (layout.is_selected && settings_.actions.has_truncate) {
-        begin_action("T", state_.change_lsn);
-        write_table_name(layout);
-        end_action();
-      }
-    }
+ private:
+  void write_selected_truncation(const TableLayout& layout) override {
+    begin_action("T", state_.change_lsn);
+    write_table_name(layout);
+    end_action();
   }
 
- private:
   void write_selected_change(const RowChange& change, const TableLayout& layout) override {
     constexpr std::string_view kActions[] = {"I", "U", "D"};
     begin_action(kActions[static_cast<int>(change.kind)], state_.change_lsn);

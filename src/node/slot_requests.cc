@@ -204,13 +204,16 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation)
   std::shared_ptr<PendingResult> pending;
   bool is_persisting = false;
   try {
-    pending = submit_command(scope, {.operation = Operation::kCreate,
-                                     .session = session,
-                                     .name = creation.name,
-                                     .plugin = creation.plugin,
-                                     .source_name = creation.source_name,
-                                     .is_temporary = creation.is_temporary,
-                                     .role_oid = user.role_oid});
+    pending =
+        submit_command(scope, {.operation = Operation::kCreate,
+                               .session = session,
+                               .name = creation.name,
+                               .plugin = creation.plugin,
+                               .source_name = creation.source_name,
+                               .is_temporary = creation.is_temporary,
+                               .role_oid = user.role_oid,
+                               .backfill = {creation.has_backfill ? slot::BackfillMode::kWaiting
+                                                                  : slot::BackfillMode::kNone}});
     runtime::pause_at_injection_point("creation_after_request");
     wait_for_start_position(*pending);
     slot::unwrap_result(pending->result);
@@ -334,6 +337,16 @@ void SlotService::wait_for_pending_releases() {
     };
     state_changed_.wait_until(lock, are_released, deadline);
   }
+}
+
+void SlotService::resync_table(SlotUser user, const slot::Slot& slot, Oid table_oid) {
+  slot::unwrap_result(commit_command(
+      Scope::kCluster, {.operation = Operation::kBackfill,
+                        .session = {options_.node_id, user.process_id},
+                        .name = slot.name,
+                        .backfill_request = {.action = slot::BackfillAction::kResync,
+                                             .slot_create_lsn = slot.create_record_lsn,
+                                             .table_oid = table_oid}}));
 }
 
 bool SlotService::signal_active_session(int32_t process_id, const slot::Slot& slot,
@@ -572,7 +585,8 @@ slot::Command SlotService::Acquisition::make_advance_command() const {
           .name = slot_.name,
           .restart_lsn = slot_.restart_lsn,
           .confirmed_lsn = slot_.confirmed_lsn,
-          .is_caught_up = is_caught_up_};
+          .is_caught_up = is_caught_up_,
+          .backfill = slot_.backfill};
 }
 
 const slot::Slot* SlotService::Acquisition::find_held_slot_unlocked() const {
@@ -668,9 +682,26 @@ bool SlotService::Acquisition::try_invalidate(slot::Invalidation invalidation, L
   return true;
 }
 
-void SlotService::Acquisition::set_position(Lsn restart_lsn, Lsn confirmed_lsn, bool is_caught_up) {
-  slot_.raise_positions(restart_lsn, confirmed_lsn);
+void SlotService::Acquisition::set_position(Lsn restart_lsn, Lsn confirmed_lsn,
+                                            const slot::BackfillState& backfill,
+                                            bool is_caught_up) {
+  slot_.raise_positions(restart_lsn, confirmed_lsn, backfill);
   is_caught_up_ = is_caught_up;
+}
+
+void SlotService::Acquisition::request_backfill(slot::BackfillRequest request) {
+  request.slot_create_lsn = slot_.create_record_lsn;
+  service_.submit_command(slot_.scope, {.operation = Operation::kBackfill,
+                                        .session = session_,
+                                        .name = slot_.name,
+                                        .backfill_request = std::move(request)});
+}
+
+Lsn SlotService::Acquisition::get_last_backfill_lsn() {
+  service_.wait_for_current_state();
+  const LockGuard lock(service_.mutex_);
+  const slot::Slot* slot = find_held_slot_unlocked();
+  return slot != nullptr ? slot->last_backfill_lsn : kMaxLsn;
 }
 
 void SlotService::Acquisition::request_advance() {

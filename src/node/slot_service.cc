@@ -91,6 +91,11 @@ void SlotService::start() {
 void SlotService::stop() { maintenance_worker_.reset(); }
 
 void SlotService::apply_record(const wal::Record& record) {
+  if (record.type == wal::RecordType::kSlot && slot::is_backfill_command(record.payload)) {
+    // The other actions have no storage_id.
+    database_.retain_storage(slot::decode_command(record.payload).backfill_request.storage_id,
+                             record.end_lsn);
+  }
   UniqueLock lock(mutex_);
   applying_lsn_ = record.end_lsn;
   lock.unlock();

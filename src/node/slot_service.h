@@ -70,6 +70,7 @@ struct SlotCreation {
   std::string source_name;  // If set, the new slot is a copy and has the scope of its source.
   slot::Scope scope = slot::Scope::kCluster;
   bool is_temporary = false;
+  bool has_backfill = false;
 
   // Runs between the two phases; an exception aborts the creation. Except for a copy, the snapshot
   // has exactly the transactions that the slot will not deliver.
@@ -137,8 +138,16 @@ class SlotService final : private slot::Environment {
     bool try_invalidate(slot::Invalidation invalidation, Lsn lsn);
 
     // Sets the positions of the next advance. `restart_lsn` is a record boundary. For
-    // `is_caught_up`, see slot::Command.
-    void set_position(Lsn restart_lsn, Lsn confirmed_lsn, bool is_caught_up);
+    // `is_caught_up`, see slot::Command. `backfill` is the state at `confirmed_lsn`.
+    void set_position(Lsn restart_lsn, Lsn confirmed_lsn, const slot::BackfillState& backfill,
+                      bool is_caught_up);
+
+    // Submits `request` without waiting. It is logged exactly once, unless the node restarts.
+    void request_backfill(slot::BackfillRequest request);
+
+    // Returns Slot::last_backfill_lsn after all records that are applied now, or kMaxLsn if
+    // the acquisition was revoked.
+    Lsn get_last_backfill_lsn();
 
     // Undoes each set_position since get_slot returned `slot`. No advance may lie in between.
     void restore_position(slot::Slot slot) {
@@ -258,6 +267,9 @@ class SlotService final : private slot::Environment {
   slot::Slot create_slot(SlotUser user, const SlotCreation& creation);
   void drop_slot(SlotUser user, const std::string& name, bool wait_if_active,
                  const runtime::Transport& client);
+
+  // Logs the request to deliver the table `table_oid` again on the cluster slot `slot`.
+  void resync_table(SlotUser user, const slot::Slot& slot, Oid table_oid);
 
   // Sends `signal`, which is kCancel or kTerminate, to the active session of the cluster slot
   // `slot`. Returns false if that session no longer uses the slot.

@@ -2,6 +2,7 @@
 
 #include <absl/strings/escaping.h>
 
+#include <algorithm>
 #include <array>
 
 #include "common/codec.h"
@@ -9,10 +10,11 @@
 namespace walshift::slot {
 namespace {
 
-constexpr std::array kOperationNames = {
-    "create",      "persist",     "acquire", "advance", "release", "drop",   "invalidate",
-    "end_session", "revoke_node", "join",    "sync",    "restore", "cancel", "terminate"};
-static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kTerminate) + 1);
+constexpr std::array kOperationNames = {"create",      "persist",   "acquire",    "advance",
+                                        "release",     "drop",      "invalidate", "end_session",
+                                        "revoke_node", "join",      "sync",       "restore",
+                                        "cancel",      "terminate", "backfill"};
+static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kBackfill) + 1);
 
 std::string_view get_prevention_hint(Invalidation invalidation) {
   switch (invalidation) {
@@ -50,6 +52,26 @@ Command decode_command(std::string_view payload) {
   return codec::decode<Command>(payload, "a slot operation");
 }
 
+bool is_backfill_command(std::string_view payload) {
+  ByteReader reader(payload);
+  if (codec::internal::read_version(reader) < kFormatVersion4) {
+    return false;
+  }
+  const std::string_view message = reader.read_string();
+  protozero::pbf_reader fields(message.data(), message.size());
+  return fields.next() && fields.tag() == 1 &&
+         fields.get_uint64() == static_cast<uint64_t>(Operation::kBackfill);
+}
+
+bool is_backfill_addressee(const Slot& slot, const Command& command, Lsn end_lsn) {
+  const auto is_named = [&](const BackfillSource& source) {
+    return source.name == command.name && end_lsn <= source.end_lsn &&
+           source.create_record_lsn == command.backfill_request.slot_create_lsn;
+  };
+  return slot.scope == Scope::kCluster && (is_named({slot.name, slot.create_record_lsn, kMaxLsn}) ||
+                                           std::ranges::any_of(slot.backfill_sources, is_named));
+}
+
 std::string describe_command(const Command& command) {
   std::string text = kOperationNames[static_cast<size_t>(command.operation)];
   if (!command.name.empty()) {
@@ -64,6 +86,12 @@ std::string describe_command(const Command& command) {
   }
   if (command.operation == Operation::kInvalidate) {
     text += fmt::format(" reason={}", get_invalidation_name(command.invalidation));
+  }
+  if (command.operation == Operation::kBackfill) {
+    constexpr std::array kActionNames = {"start", "chunk", "resync"};
+    const BackfillRequest& request = command.backfill_request;
+    text += fmt::format(" action={} table_oid={}",
+                        kActionNames[static_cast<size_t>(request.action)], request.table_oid);
   }
   return text;
 }

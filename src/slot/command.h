@@ -23,9 +23,13 @@ enum class Operation : uint8_t {
   kRestore,  // Begins a cluster restored from a backup: ends all sessions, invalidates all slots.
   kCancel,   // Cancels the statement of `target` if that is the slot's active session.
   kTerminate,  // Ends `target` if that is the slot's active session.
+  kBackfill,   // Logs `backfill_request` for the readers of the slot.
 };
 
 constexpr bool is_defined(Operation operation, FormatVersion version) {
+  if (version >= kFormatVersion4) {
+    return operation <= Operation::kBackfill;
+  }
   return operation <= (version == kFormatVersion1 ? Operation::kRestore : Operation::kTerminate);
 }
 
@@ -58,16 +62,27 @@ struct Command {
   SessionId target;
   bool is_rollback = false;  // kDrop: undoes a creation, unless the slot was acquired since.
 
+  BackfillState backfill;  // kCreate and kAdvance: the state at the new confirmed_lsn.
+  BackfillRequest backfill_request;
+
   auto get_fields() {
     return std::tie(codec::version_1::kVarints, operation, session, name, plugin, source_name,
                     is_temporary, restart_lsn, confirmed_lsn, invalidation, time, sequence_number,
                     incarnation, previous_incarnation, codec::kSinceVersion2, role_oid,
-                    is_release_pending, is_caught_up, target, codec::kSinceVersion3, is_rollback);
+                    is_release_pending, is_caught_up, target, codec::kSinceVersion3, is_rollback,
+                    codec::kSinceVersion4, backfill, backfill_request);
   }
 };
 
 std::string encode_command(const Command& command, FormatVersion version);
 Command decode_command(std::string_view payload);
+
+// True for Operation::kBackfill. Every stream asks this of every slot record, so it decodes only
+// the first field.
+bool is_backfill_command(std::string_view payload);
+
+// True if the kBackfill `command`, whose record ends at `end_lsn`, applies to `slot`.
+bool is_backfill_addressee(const Slot& slot, const Command& command, Lsn end_lsn);
 
 // Returns one line for `walshift wal dump`.
 std::string describe_command(const Command& command);

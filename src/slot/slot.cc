@@ -31,11 +31,13 @@ std::string_view get_invalidation_name(Invalidation invalidation) {
   return {};
 }
 
-void Slot::raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn) {
+void Slot::raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn,
+                           const BackfillState& new_backfill) {
   restart_lsn = std::max(restart_lsn, new_restart_lsn);
   if (new_confirmed_lsn > confirmed_lsn) {
     confirmed_lsn = new_confirmed_lsn;
     skip_start_lsn = kInvalidLsn;
+    backfill = new_backfill;
   }
 }
 

@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/clock.h"
 #include "common/codec_fields.h"
 #include "common/error.h"
 #include "common/identifiers.h"
+#include "slot/backfill.h"
 
 namespace walshift::slot {
 
@@ -86,8 +88,13 @@ struct Slot {
   Lsn start_lsn = kInvalidLsn;          // The first confirmed_lsn; for a copy, its source's.
   bool was_acquired = false;
 
-  // Lower values have no effect.
-  void raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn);
+  BackfillState backfill;               // At confirmed_lsn.
+  Lsn last_backfill_lsn = kInvalidLsn;  // The end of the last request that applies to the slot.
+  std::vector<BackfillSource> backfill_sources;
+
+  // Lower values have no effect. `new_backfill` is the state at `new_confirmed_lsn`.
+  void raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn,
+                       const BackfillState& new_backfill);
 
   bool is_valid() const { return invalidation == Invalidation::kNone; }
   bool needs_wal() const { return is_valid() && state != State::kRequested; }
@@ -100,7 +107,8 @@ struct Slot {
     return std::tie(name, plugin, scope, state, is_temporary, owner, holder, activation_lsn,
                     restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since,
                     codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn,
-                    codec::kSinceVersion3, create_record_lsn, start_lsn, was_acquired);
+                    codec::kSinceVersion3, create_record_lsn, start_lsn, was_acquired,
+                    codec::kSinceVersion4, backfill, last_backfill_lsn, backfill_sources);
   }
 };
 

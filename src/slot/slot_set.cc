@@ -61,6 +61,25 @@ Outcome acquire_slot(Slot& slot, const Command& command) {
   return Outcome::kSuccess;
 }
 
+Outcome add_backfill_request(Slot& slot, const BackfillRequest& request, Lsn end_lsn) {
+  if (slot.create_record_lsn != request.slot_create_lsn) {
+    return Outcome::kNotFound;
+  }
+  slot.last_backfill_lsn = end_lsn;
+  return slot.is_valid() ? Outcome::kSuccess : Outcome::kInvalidated;
+}
+
+// A copy delivers what its source would, so the source's unconfirmed requests apply to it.
+void inherit_backfill(Slot& copy, const Slot& source) {
+  copy.backfill = source.backfill;
+  copy.last_backfill_lsn = source.last_backfill_lsn;
+  copy.backfill_sources = source.backfill_sources;
+  copy.backfill_sources.push_back(
+      {source.name, source.create_record_lsn, source.last_backfill_lsn});
+  std::erase_if(copy.backfill_sources,
+                [&](const BackfillSource& entry) { return entry.end_lsn <= copy.confirmed_lsn; });
+}
+
 // A command can wait behind a partition for any time after its session has ended.
 Outcome check_drop(const Slot& slot, const Command& command) {
   if (slot.create_record_lsn > command.confirmed_lsn ||
@@ -122,7 +141,7 @@ Result SlotSet::update_slot(const Command& command, SlotPosition position) {
       break;
     case Operation::kAdvance:
       if (slot.holder == command.session && slot.is_valid()) {
-        slot.raise_positions(command.restart_lsn, command.confirmed_lsn);
+        slot.raise_positions(command.restart_lsn, command.confirmed_lsn, command.backfill);
         slot.is_release_pending |= command.is_release_pending;
       }
       break;
@@ -140,6 +159,9 @@ Result SlotSet::update_slot(const Command& command, SlotPosition position) {
       if (is_invalidation_current(slot, command)) {
         invalidate_slot(slot, command.invalidation, position.lsn);
       }
+      break;
+    case Operation::kBackfill:
+      outcome = add_backfill_request(slot, command.backfill_request, position.lsn);
       break;
     case Operation::kCancel:
     case Operation::kTerminate:
@@ -165,7 +187,8 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
             .scope = scope_,
             .is_temporary = command.is_temporary,
             .owner = command.session,
-            .role_oid = command.role_oid};
+            .role_oid = command.role_oid,
+            .backfill = command.backfill};
   if (position.is_version_3 && scope_ == Scope::kCluster) {
     slot.create_record_lsn = position.lsn;
   }
@@ -185,6 +208,7 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
     }
     start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn});
     slot.start_lsn = source->start_lsn;
+    inherit_backfill(slot, *source);
   } else if (position.activation_lsn != kInvalidLsn) {
     start_slot(slot, position);
   }

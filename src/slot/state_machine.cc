@@ -278,6 +278,11 @@ Result StateMachine::apply_cluster_command(const Command& command, Lsn start_lsn
     slot_records_start_lsn_ = start_lsn;
     caught_up_slot_names_.clear();
   }
+  // A backfill request has output, so like a transaction it ends the sequence of slot records.
+  if (command.operation == Operation::kBackfill) {
+    slot_records_start_lsn_ = end_lsn;
+    caught_up_slot_names_.clear();
+  }
   const SlotPosition position = make_position(end_lsn, is_rich_);
   // Before the command, so that a slot also passes its own release record.
   std::erase_if(caught_up_slot_names_, [&](const std::string& name) {

@@ -67,6 +67,12 @@ void Database::apply_record(const wal::Record& record) {
   }
 }
 
+void Database::retain_storage(catalog::StorageId storage_id, Lsn lsn) {
+  if (lsn > applier_->get_stored_lsn() && applier_->get_catalog()->find_storage_owner(storage_id)) {
+    applier_->get_value_reclaimer().retain_storage(storage_id, lsn);
+  }
+}
+
 TimePoint Database::drain_overlays() {
   constexpr Duration kBacklogRetryInterval = 10ms;
   if (!has_overlays_) {

@@ -79,6 +79,9 @@ class Database {
   TimePoint reclaim_values();
   ValueReclaimer& get_value_reclaimer();
 
+  // For the applier thread, before it publishes `lsn`; see ValueReclaimer::retain_storage.
+  void retain_storage(catalog::StorageId storage_id, Lsn lsn);
+
   // Returns the newest format that a transaction may write.
   FormatVersion get_cluster_version() const { return wal_.get_cluster_version(); }
 

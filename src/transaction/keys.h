@@ -29,6 +29,7 @@ enum class SystemKey : char {
   kValueQueueState = 'r',
   kChunkValues = 'm',
   kOpenValues = 'n',
+  kBackfilledStorage = 'f',  // By storage id: see ValueReclaimer::retain_storage.
   kSampledCommitTime = 'k',  // See record/commit_time.h.
   kSpillLock = 'w',          // See spilled_locks.h. Only in the lock table.
   kObjectLock = 'l',         // By object id. Only in the lock table.

@@ -136,3 +136,31 @@ def test_second_copy_of_a_table_has_no_duplicates(node, subscriber, notes, state
     node.execute("INSERT INTO notes VALUES (3)")
     wait_until(lambda: subscriber.execute("SELECT FROM notes WHERE id = 3"), "the last row")
     assert subscriber.execute("SELECT id FROM notes ORDER BY 1") == [(1,), (2,), (3,)]
+
+
+def test_subscription_without_a_copy_gets_a_backfill(cluster, order_load, make_cluster_dsn,
+                                                     subscriber):
+    def wait_for_backfill():
+        wait_until(lambda: cluster.get_primary().fetch_value(
+            "SELECT backfill_state FROM walshift_slots") == "done", "the backfill")
+
+    primary = cluster.get_primary()
+    primary.execute("CREATE PUBLICATION all_tables FOR ALL TABLES")
+    order_load.wait_for_commits(100)
+    for node in cluster.nodes:
+        node.execute("SELECT injection_points_attach('backfill_small_chunks', 'hold')")
+    dsn = make_cluster_dsn(cluster.get_cascading_standby())
+    subscriber.execute(f"CREATE SUBSCRIPTION filled CONNECTION '{dsn} options=-clogical_slot_"
+                       "backfill=on' PUBLICATION all_tables WITH (copy_data = false)")
+    wait_until(lambda: subscriber.execute("SELECT 1 FROM orders LIMIT 1"), "the first chunk")
+    primary.kill()
+    wait_for_backfill()
+    subscriber.execute("UPDATE orders SET address = 'damaged'")
+    cluster.get_primary().execute("SELECT walshift_resync_table('filled', 'orders')")
+    order_load.wait_for_commits(100)
+    order_load.stop()
+    wait_for_backfill()
+    expected_tables = read_tables(cluster.get_primary())
+    wait_until(lambda: read_tables(subscriber) == expected_tables, "equal tables")
+    assert subscriber.fetch_value("SELECT count(*) FROM orders WHERE address = 'damaged'") == 0
+    subscriber.execute("DROP SUBSCRIPTION filled")

@@ -92,6 +92,17 @@ def test_new_feature_is_refused(shared_primary, name):
     assert refusal.value.diag.message_hint.startswith("Upgrade ")
 
 
+def test_backfill_is_refused(shared_primary):
+    with shared_primary.connect() as connection:
+        connection.execute("SELECT pg_create_logical_replication_slot('old', 'pgoutput', true);"
+                           "SET logical_slot_backfill = on")
+        for call in ("pg_create_logical_replication_slot('new', 'pgoutput')",
+                     "walshift_resync_table('old', 'items')"):
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="version 4"):
+                connection.execute(f"SELECT {call}")
+        connection.execute("SELECT pg_drop_replication_slot('old')")
+
+
 def test_no_new_function_can_be_stored(shared_primary):
     query = ("SELECT proname, proargtypes::oid[]::regtype[]::text[] FROM pg_proc "
              "WHERE proname !~ '^injection_points_'")

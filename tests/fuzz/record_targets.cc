@@ -65,6 +65,7 @@ void parse_payload(const wal::Record& record) {
       catalog::decode_statistics(record.payload);
       break;
     case RecordType::kSlot:
+      slot::is_backfill_command(record.payload);
       slot::describe_command(slot::decode_command(record.payload));
       break;
     case RecordType::kMembership:

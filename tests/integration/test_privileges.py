@@ -51,7 +51,7 @@ WALSHIFT_CALLS = {
     "injection_points_hit_count": "'a'", "pg_sync_replication_slots": "",
     "pg_stat_statements_reset": "",
     "walshift_add_node": "9, '', ''", "walshift_remove_node": "'missing'",
-    "walshift_alter_node": "'missing', 'a'",
+    "walshift_alter_node": "'missing', 'a'", "walshift_resync_table": "'missing', 1",
     "walshift_set_cluster_setting": "'missing', ''", "walshift_reset_cluster_setting": "'missing'"}
 
 # What every role may use, as in PostgreSQL.

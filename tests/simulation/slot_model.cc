@@ -26,11 +26,26 @@ void CommittedLog::add_record(Record record) {
     open_transaction_lsns_.push_back(get_end_lsn());
   }
   std::erase(open_transaction_lsns_, record.begin_lsn);
-  last_commit_lsns_.push_back(record.kind == RecordKind::kRich ? get_end_lsn() + 1
-                                                               : last_commit_lsns_.back());
+  const bool is_backfill =
+      record.kind == RecordKind::kSlot && slot::is_backfill_command(record.payload);
+  if (is_backfill) {
+    backfill_lsns_.push_back(get_end_lsn() + 1);
+  }
+  last_commit_lsns_.push_back(record.kind == RecordKind::kRich || is_backfill
+                                  ? get_end_lsn() + 1
+                                  : last_commit_lsns_.back());
   records_.push_back(std::move(record));
   restart_lsns_.push_back(open_transaction_lsns_.empty() ? get_end_lsn()
                                                          : open_transaction_lsns_.front());
+}
+
+slot::BackfillState CommittedLog::make_backfill_state(const slot::Slot& slot, Lsn lsn) const {
+  const auto next = std::ranges::upper_bound(backfill_lsns_, lsn);
+  if (slot.scope == slot::Scope::kLocal || next == backfill_lsns_.begin() ||
+      next[-1] <= slot.start_lsn) {
+    return {};
+  }
+  return {.mode = slot::BackfillMode::kManual, .tables = {{1, {std::to_string(next[-1])}}}};
 }
 
 void CommittedLog::apply_record(slot::StateMachine& machine, Lsn end_lsn) const {
@@ -65,6 +80,8 @@ void CommittedLog::check_slots(const slot::StateMachine& machine, Lsn applied_ls
         continue;
       }
       check_invariant(slot.restart_lsn >= oldest_wal_lsn, "a valid slot lost its WAL");
+      check_invariant(slot.backfill == make_backfill_state(slot, slot.confirmed_lsn),
+                      "the backfill state of a slot is not that of its position");
       check_invariant(slot.restart_lsn <= get_restart_lsn(slot.confirmed_lsn),
                       "a valid slot restarts after a chunk that it needs");
       const auto next_status = std::ranges::upper_bound(status_lsns_, slot.confirmed_lsn);

@@ -46,8 +46,14 @@ class CommittedLog {
   // Returns the oldest LSN that the transactions that end after `lsn` can need.
   Lsn get_restart_lsn(Lsn lsn) const { return restart_lsns_[lsn]; }
 
-  // Returns the end of the last rich transaction at or before `lsn`, or 0.
+  // Returns the end of the last rich transaction or backfill request at or before `lsn`, or 0.
   Lsn get_last_commit_lsn(Lsn lsn) const { return last_commit_lsns_[lsn]; }
+
+  // The ends of the backfill requests, ascending.
+  const std::vector<Lsn>& get_backfill_lsns() const { return backfill_lsns_; }
+
+  // Stands for the state that a reader of `slot` computes at `lsn`. Each request changes it.
+  slot::BackfillState make_backfill_state(const slot::Slot& slot, Lsn lsn) const;
 
   // Dispatches a record as the replayer does, and checks its effect on the cluster slots.
   void apply_record(slot::StateMachine& machine, Lsn end_lsn) const;
@@ -59,6 +65,7 @@ class CommittedLog {
   std::vector<Record> records_;
   std::vector<Lsn> status_lsns_;            // The on records are at the even indexes.
   std::vector<Lsn> open_transaction_lsns_;  // Ascending.
+  std::vector<Lsn> backfill_lsns_;
   std::vector<Lsn> restart_lsns_ = {0};
   std::vector<Lsn> last_commit_lsns_ = {0};
 };

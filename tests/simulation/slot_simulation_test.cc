@@ -26,7 +26,7 @@ Coverage run_seeds(uint64_t first_seed, uint64_t end_seed, uint64_t stride) {
 
 TEST(SlotSimulation, InvariantsHoldAndEveryRaceIsReached) {
   constexpr uint64_t kDefaultSeedCount = 1000;
-  constexpr size_t kRaceCount = 27;
+  constexpr size_t kRaceCount = 29;
   const uint64_t first_seed = get_environment_number("WALSHIFT_FIRST_SEED", 0);
   const uint64_t seed_count = get_environment_number("WALSHIFT_SEED_COUNT", kDefaultSeedCount);
   const uint64_t thread_count =

@@ -292,6 +292,40 @@ void SlotSimulator::apply_slot_record(Node& node) {
                       "a slot moved backward, or for a session that does not hold it");
     }
   }
+  check_backfill_requests(node, command, previous_slots);
+}
+
+// The `plugin` of a simulated request identifies the creation that it is meant for.
+void SlotSimulator::check_backfill_requests(const Node& node, const slot::Command& command,
+                                            const slot::SlotSet::Map& previous_slots) {
+  const slot::SlotSet& slots = node.machine->get_slot_set(Scope::kCluster);
+  const slot::Slot* named_slot = slots.find_slot(command.name);
+  const bool is_meant = named_slot != nullptr && named_slot->plugin == command.plugin;
+  if (command.operation == Operation::kBackfill) {
+    count_event("backfill request finds a newer slot of its name",
+                named_slot != nullptr && !is_meant);
+    if (is_meant) {
+      creations_[command.plugin].backfill_lsns.insert(node.applied_lsn);
+    }
+  } else if (command.operation == Operation::kCreate && is_meant && !command.source_name.empty()) {
+    const std::set<Lsn>& lsns =
+        creations_[previous_slots.at(command.source_name).plugin].backfill_lsns;
+    creations_[command.plugin].backfill_lsns.insert(lsns.begin(),
+                                                    lsns.upper_bound(node.applied_lsn));
+    count_event("copy inherits a backfill request", !named_slot->backfill_sources.empty());
+  }
+  const std::vector<Lsn>& lsns = log_.get_backfill_lsns();
+  for (const auto& [name, slot] : slots.get_slots()) {
+    for (auto lsn = std::ranges::upper_bound(lsns, slot.confirmed_lsn);
+         slot.needs_wal() && lsn != lsns.end() && *lsn <= node.applied_lsn; ++lsn) {
+      const bool is_expected = creations_[slot.plugin].backfill_lsns.contains(*lsn);
+      check_invariant(
+          is_backfill_addressee(slot, slot::decode_command(log_.get_record(*lsn).payload), *lsn) ==
+                  is_expected &&
+              (!is_expected || *lsn <= slot.last_backfill_lsn),
+          "a slot misses a backfill request, or obeys that of another");
+    }
+  }
 }
 
 // Searches the adjacent slot records that end at the slot's position.
@@ -424,6 +458,13 @@ void SlotSimulator::start_operation(Node& node, Session& session) {
     session.command.source_name = draw_chance(20) ? draw_name() : "";
     creations_[session.command.plugin] = {};
     submit_command(node, session, Operation::kCreate, SessionState::kCreating);
+  } else if (const slot::Slot* slot =
+                 node.machine->get_slot_set(Scope::kCluster).find_slot(session.command.name);
+             slot != nullptr && session.scope == Scope::kCluster &&
+             node.machine->get_cluster_version() >= kFormatVersion4 && draw_chance(20)) {
+    session.command.plugin = slot->plugin;
+    session.command.backfill_request.slot_create_lsn = slot->create_record_lsn;
+    submit_command(node, session, Operation::kBackfill, SessionState::kIdle);
   } else if (draw_chance(30)) {
     submit_command(node, session, Operation::kAcquire,
                    draw_chance(50) ? SessionState::kConsuming : SessionState::kPollAcquiring);
@@ -487,6 +528,8 @@ void SlotSimulator::step_session(Node& node, Session& session) {
     session.command.confirmed_lsn =
         is_ending ? node.applied_lsn : draw_number(node.applied_lsn + 1);
     session.command.restart_lsn = log_.get_restart_lsn(session.command.confirmed_lsn);
+    session.command.backfill =
+        log_.make_backfill_state(result->slot, session.command.confirmed_lsn);
     session.command.is_caught_up = draw_chance(50);
     Lsn& processed_lsn = creations_[result->slot.plugin].processed_lsn;
     processed_lsn = std::max(processed_lsn, session.command.confirmed_lsn);
@@ -513,6 +556,7 @@ void SlotSimulator::step_poll(Node& node, Session& session) {
   if (session.state == SessionState::kPollAcquiring && result->outcome == Outcome::kSuccess) {
     session.decoded_lsn = node.applied_lsn;
     session.command.plugin = result->slot.plugin;
+    session.command.backfill = log_.make_backfill_state(result->slot, session.decoded_lsn);
     session.command.is_release_pending = node.machine->get_cluster_version() != kFormatVersion1;
     submit_command(node, session, Operation::kAdvance, SessionState::kPollAnnouncing);
   } else if (session.state == SessionState::kPollAnnouncing) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -107,6 +108,8 @@ class SlotSimulator {
   void report_leadership(Node& node);
   void apply_records(Node& node, uint64_t max_count);
   void apply_slot_record(Node& node);
+  void check_backfill_requests(const Node& node, const slot::Command& command,
+                               const slot::SlotSet::Map& previous_slots);
   bool is_holder_caught_up(const slot::Slot& slot) const;
   void commit_record(Term term);
   void deliver_message();
@@ -159,6 +162,7 @@ class SlotSimulator {
     WallTime poll_start_time = 0;
     WallTime poll_end_time = 0;
     bool is_poll_announced = false;  // Impossible at cluster version 1.
+    std::set<Lsn> backfill_lsns;  // The requests for the slot, and the earlier ones for its source.
   };
   std::map<std::string, Creation> creations_;
 };

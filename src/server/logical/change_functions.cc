@@ -132,11 +132,14 @@ class ChangeGenerator final : private decoding::MessageSink {
       runtime::check_interrupts();
       const bool is_at_limit = row_count_ >= max_row_count_;
       if ((is_at_limit && !reader_->is_inside_transaction()) || !reader_->decode_step(limit_lsn_)) {
+        if (continue_backfill()) {
+          continue;
+        }
         // The slot is further back if an earlier call was undone between two batches.
         if (is_consuming_ && acquisition_->get_slot().confirmed_lsn == start_lsn_) {
           runtime::check_interrupts();
           session_.get_deferred_advances().advance_slot(
-              acquisition_, reader_->get_position(),
+              acquisition_, reader_->get_position(), reader_->confirm_backfill(reader_->get_lsn()),
               /*is_caught_up=*/reader_->get_lsn() >= limit_lsn_, /*has_rows=*/row_count_ != 0,
               DeferredAdvances::Receiver{lifetime_, is_at_end_});
         }
@@ -146,6 +149,18 @@ class ChangeGenerator final : private decoding::MessageSink {
       }
     }
     reader_->release_memory();
+  }
+
+  // A call has chunks logged until it has a row of one, so that an empty result means that the copy
+  // is complete, and a repeated peek returns the same chunks. Returns false if it logged none.
+  bool continue_backfill() {
+    if (has_backfill_rows_ || !reader_->request_backfill()) {
+      return false;
+    }
+    node::Node& node = session_.get_node();
+    node.get_slot_service().synchronize_slots();
+    limit_lsn_ = node.get_database().get_applied_watermark().get_lsn();
+    return true;
   }
 
   void write_message(Lsn lsn, Xid xid, std::string_view bytes, bool) override {
@@ -179,6 +194,7 @@ class ChangeGenerator final : private decoding::MessageSink {
     writer.write_fixed(static_cast<uint32_t>(xid));
     writer.write_varint(data_size);
     ++row_count_;
+    has_backfill_rows_ |= xid == decoding::kBackfillXid;
   }
 
   void end_block() {
@@ -200,6 +216,7 @@ class ChangeGenerator final : private decoding::MessageSink {
   Lsn limit_lsn_ = kInvalidLsn;
   int64_t max_row_count_ = std::numeric_limits<int64_t>::max();
   int64_t row_count_ = 0;
+  bool has_backfill_rows_ = false;
   std::set<std::string> sent_warnings_;
   // The LSN, xid, data size and data of each row. Long data has blocks of its own.
   decoding::OutputQueue batch_{&session_.get_node().get_database().get_spill_directory()};

@@ -45,6 +45,13 @@ void execute_create_slot(Session& session, const ReplicationCommand& command) {
                 "CREATE_REPLICATION_SLOT ... (SNAPSHOT 'use') must be called inside a REPEATABLE "
                 "READ transaction");
   }
+  if (command.snapshot_action == SnapshotAction::kUse &&
+      session.get_settings().get_number(Setting::kLogicalSlotBackfill) != 0) {
+    throw Error(sql_state::kInvalidParameterValue,
+                "SNAPSHOT 'use' cannot be combined with logical_slot_backfill")
+        .with_detail("The consumer would get each row twice.")
+        .with_hint("For a subscription, use copy_data = false.");
+  }
   std::shared_ptr<const transaction::ExportedSnapshot> exported;
   const auto use_snapshot = [&](const transaction::SnapshotPtr& snapshot) {
     if (command.snapshot_action == SnapshotAction::kExport) {

@@ -40,6 +40,17 @@ void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions option
   }
 }
 
+void check_backfill_support(Session& session, slot::Scope scope, std::string_view feature) {
+  // The requests of a backfill are WAL records, which a local slot must not depend on.
+  if (scope == slot::Scope::kLocal) {
+    throw_unsupported(fmt::format("{} for a slot with logical_slot_scope = local", feature));
+  }
+  if (session.get_node().get_slot_service().get_cluster_version() < kFormatVersion4) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "{} needs cluster version 4", feature)
+        .with_hint("Upgrade all nodes first.");
+  }
+}
+
 slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOptions options) {
   if (session.get_settings().get_text(Setting::kLogicalSlotScope) == "local") {
     creation.scope = slot::Scope::kLocal;
@@ -49,6 +60,12 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
   }
   check_slot_options(creation.scope, creation.is_temporary, options);
   decoding::check_plugin_exists(creation.plugin);
+  // A copy has the backfill of its source.
+  creation.has_backfill = creation.source_name.empty() &&
+                          session.get_settings().get_number(Setting::kLogicalSlotBackfill) != 0;
+  if (creation.has_backfill) {
+    check_backfill_support(session, creation.scope, "logical_slot_backfill");
+  }
   if (creation.is_temporary) {
     session.record_temporary_slot();
   }

@@ -44,10 +44,15 @@ Row copy_logical_slot(const FunctionCall& call) {
   }
   const slot::Slot source = get_slot_service(call).get_slot(
       get_session(call.session).get_slot_user(), get_string(call, 0));
+  const std::string plugin = call.arguments.size() > 3 ? get_string(call, 3) : source.plugin;
+  // The options of one plugin have fixed the tables.
+  if (source.backfill.is_backfill_slot() && plugin != source.plugin) {
+    throw_unsupported("copying a backfill slot to another plugin");
+  }
   const slot::Slot slot = create_slot(
       get_session(call.session),
       {.name = get_string(call, 1),
-       .plugin = call.arguments.size() > 3 ? get_string(call, 3) : source.plugin,
+       .plugin = plugin,
        .source_name = source.name,
        .is_temporary = call.arguments.size() > 2 ? call[2].get_bool() : source.is_temporary});
   DeferredAdvances& advances = get_session(call.session).get_deferred_advances();

@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
+#include "sql/access/privileges.h"
 #include "sql/executor/row_filter.h"
 #include "sql/system/system_catalog.h"
 #include "transaction/database.h"
@@ -60,15 +61,25 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
                        Lsn end_lsn, const decoding::PluginOptions& options,
                        decoding::MessageSink& sink)
     : acquisition_(acquisition),
-      start_lsn_(std::max(start_lsn, acquisition_.get_slot().confirmed_lsn)),
+      confirmed_lsn_(acquisition_.get_slot().confirmed_lsn),
+      start_lsn_(std::max(start_lsn, confirmed_lsn_)),
       end_lsn_(end_lsn),
       cursor_(session.get_node().get_wal(), acquisition_),
+      wal_(session.get_node().get_wal()),
+      backfill_(acquisition_.get_slot(), session.get_node().get_database().get_catalog_history()),
       decoder_(session.get_node().get_database().get_catalog_history(),
-               acquisition_.get_slot().plugin, options, sink, make_environment(session)) {
+               acquisition_.get_slot().plugin, options, sink, make_environment(session)),
+      requester_(session.get_node().get_database(), acquisition_, backfill_,
+                 decoding::make_selection_options(options)) {
   // The acquire record of a cluster slot follows each LSN that any node has given to a client. For
   // a local slot, a client has only LSNs of this node.
   check_lsn_is_applied(session.get_node(), start_lsn);
   read_slot_wal(acquisition_, [this] { decoder_.check_start(start_lsn_); });
+  requester_.check_selection();
+}
+
+bool SlotReader::request_backfill() {
+  return is_copying() && requester_.submit_requests(std::max(position_.lsn, confirmed_lsn_));
 }
 
 decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
@@ -77,6 +88,14 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
     sql::DisplayOptions options = sql::make_display_options(catalog, session);
     options.format_options.object_names = nullptr;  // A stream has no transaction.
     return sql::display_default(column, options);
+  };
+  const transaction::Database& database = session.get_node().get_database();
+  const auto check_select_privilege = [&database, role_oid = session.get_role_oid()](
+                                          const catalog::Catalog& catalog,
+                                          const catalog::Table& table) {
+    const catalog::CatalogPtr newest = database.get_catalog();
+    sql::Authorizer(newest->find_table(table.oid) != nullptr ? *newest : catalog, role_oid)
+        .check_relation_access(table.oid, sql::privilege::kSelect);
   };
   return {.format_options = session.get_format_options(),
           .compile_row_filter = sql::make_row_filter_compiler(session),
@@ -87,7 +106,10 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
           .read_limiter = &cursor_.get_memory(),
           .spill_directory = &session.get_node().get_database().get_spill_directory(),
           .search_path = session.get_search_path(),
-          .format_default = format_default};
+          .format_default = format_default,
+          .backfill = &backfill_,
+          .get_snapshot = [&database] { return database.get_snapshot(); },
+          .check_select_privilege = check_select_privilege};
 }
 
 std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
@@ -137,6 +159,15 @@ std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
       acquisition_.count_transaction(record->payload.size());
     }
     read_slot_wal(acquisition_, [&] { decode_record(decoder_, *record); });
+    if (record->type == wal::RecordType::kSlot && is_inside_transaction()) {
+      acquisition_.retain_wal(position_.restart_lsn);
+    }
+  } else if (record->end_lsn > confirmed_lsn_) {
+    read_slot_wal(acquisition_,
+                  [&] { backfill_.skip_record(*record, wal_, &cursor_.get_memory()); });
+  }
+  if (record->type == wal::RecordType::kSlot) {
+    requester_.check_selection();
   }
   if (!is_inside_transaction()) {
     position_ = cursor_.get_position();
@@ -200,14 +231,24 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
   const slot::SlotPosition applied = node.get_slot_service().get_applied_position();
   target_lsn = std::min(target_lsn, applied.lsn);
   Lsn restart_lsn = applied.restart_lsn;
-  if (target_lsn < applied.lsn) {
+  decoding::BackfillTracker backfill(slot, node.get_database().get_catalog_history());
+  if (target_lsn < applied.lsn || slot.backfill.is_backfill_slot() || backfill.is_copying() ||
+      acquisition->get_last_backfill_lsn() > slot.confirmed_lsn) {
     SlotCursor cursor(node.get_wal(), *acquisition);
-    while (cursor.get_position().lsn <= target_lsn) {
+    while (true) {
       restart_lsn = cursor.get_position().restart_lsn;
-      cursor.read_record(applied.lsn);
+      const std::optional<wal::Record> record = cursor.read_record(applied.lsn);
+      if (!record || record->end_lsn > target_lsn) {
+        break;
+      }
+      if (record->end_lsn > slot.confirmed_lsn) {
+        read_slot_wal(*acquisition,
+                      [&] { backfill.skip_record(*record, node.get_wal(), &cursor.get_memory()); });
+      }
     }
   }
   session.get_deferred_advances().advance_slot(acquisition, {target_lsn, restart_lsn},
+                                               backfill.confirm_state(target_lsn),
                                                /*is_caught_up=*/false, /*has_rows=*/false);
   session.disable_cancellation();
   return target_lsn;

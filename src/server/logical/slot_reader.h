@@ -2,6 +2,7 @@
 
 #include "decoding/decoder.h"
 #include "node/slot_service.h"
+#include "server/logical/backfill_requester.h"
 #include "server/logical/decoding_memory.h"
 #include "wal/open_transactions.h"
 #include "wal/reader.h"
@@ -58,6 +59,14 @@ class SlotReader {
       Lsn limit_lsn, const DecodeFunction& decode_record = &decoding::Decoder::decode_record);
   bool is_inside_transaction() const { return decoder_.is_inside_transaction(); }
 
+  // Has the primary log the next chunks of the slot's backfill, if any are due, and does not wait.
+  // Returns false if none were. Can throw an interrupt.
+  bool request_backfill();
+  bool is_copying() const { return backfill_.is_copying(); }
+
+  // Returns the state to store with the confirmation of `lsn`, which must not decrease.
+  const slot::BackfillState& confirm_backfill(Lsn lsn) { return backfill_.confirm_state(lsn); }
+
   // Frees the buffers. Call it between steps, before a wait for the client.
   void release_memory();
   // For a sink that must wait for its client inside a step: lets other consumers decode meanwhile.
@@ -76,11 +85,15 @@ class SlotReader {
   void continue_transaction();
 
   node::SlotService::Acquisition& acquisition_;
+  const Lsn confirmed_lsn_;  // At the start.
   const Lsn start_lsn_;
   const Lsn end_lsn_;
   SlotCursor cursor_;
   slot::SlotPosition position_ = cursor_.get_position();
+  const wal::Wal& wal_;
+  decoding::BackfillTracker backfill_;
   decoding::Decoder decoder_;
+  BackfillRequester requester_;
 };
 
 // After a loss of history, new commits reuse LSNs. Throws 55000 if the slot is unused, so that it

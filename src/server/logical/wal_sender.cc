@@ -137,6 +137,9 @@ class WalSender final : private decoding::MessageSink {
       }
       session_.get_node().get_replicator().request_low_lag();
       const bool is_caught_up = decode_batch();
+      if (!is_transaction_partly_sent()) {
+        reader_.request_backfill();
+      }
       if (is_caught_up && !is_transaction_partly_sent() && output_.get_unsent_size() == 0) {
         acquisition_.check_primary_contact();
       }
@@ -331,9 +334,9 @@ class WalSender final : private decoding::MessageSink {
     batch_time_ = get_wall_time();
     buffer_size_ = DecodingMemory::get_buffer_size();
     const Lsn limit_lsn = applied_watermark_.get_lsn();
-    runtime::Task::get_current().set_workload_class(limit_lsn > reader_.get_lsn() + kMaxLiveLag
-                                                        ? runtime::WorkloadClass::kBackground
-                                                        : runtime::WorkloadClass::kStream);
+    const bool is_background = reader_.is_copying() || limit_lsn > reader_.get_lsn() + kMaxLiveLag;
+    runtime::Task::get_current().set_workload_class(
+        is_background ? runtime::WorkloadClass::kBackground : runtime::WorkloadClass::kStream);
     const Lsn batch_end_lsn = reader_.get_lsn() + kBatchSize;
     Lsn record_start_lsn = reader_.get_lsn();
     Lsn output_end_lsn = kInvalidLsn;
@@ -523,6 +526,7 @@ class WalSender final : private decoding::MessageSink {
     }
     // Only a consumer that confirms keepalives lets the slot advance over slot records.
     acquisition_.set_position(restart_points_.front().restart_lsn, confirmed_lsn_,
+                              reader_.confirm_backfill(confirmed_lsn_),
                               /*is_caught_up=*/confirmed_lsn_ > restart_points_.back().lsn);
     acquisition_.request_advance();
   }

@@ -262,7 +262,7 @@ void announce_function_side_effects(sql::FunctionRegistry& functions) {
        {"pg_cancel_backend", "pg_copy_logical_replication_slot",
         "pg_create_logical_replication_slot", "pg_drop_replication_slot",
         "pg_replication_slot_advance", "pg_terminate_backend", "setval", "walshift_add_node",
-        "walshift_alter_node", "walshift_remove_node"}) {
+        "walshift_alter_node", "walshift_remove_node", "walshift_resync_table"}) {
     functions.add_precondition(name, [](const sql::FunctionCall& call) {
       get_session(call.session).announce_side_effect();
     });

@@ -33,11 +33,11 @@ DeferredAdvances::AcquisitionPtr DeferredAdvances::acquire_slot(const std::strin
 }
 
 void DeferredAdvances::advance_slot(const AcquisitionPtr& acquisition, slot::SlotPosition position,
-                                    bool is_caught_up, bool has_rows,
-                                    std::optional<Receiver> scan) {
+                                    const slot::BackfillState& backfill, bool is_caught_up,
+                                    bool has_rows, std::optional<Receiver> scan) {
   const std::string& name = acquisition->get_slot().name;
   Call call{.previous_slot = acquisition->get_slot()};
-  acquisition->set_position(position.restart_lsn, position.lsn, is_caught_up);
+  acquisition->set_position(position.restart_lsn, position.lsn, backfill, is_caught_up);
   if (has_rows) {
     acquisitions_[name] = acquisition;
     if (scan) {
@@ -77,12 +77,14 @@ Lsn DeferredAdvances::copy_advances(const std::string& source_name, const slot::
   acquisitions_[copy.name] = acquisition;
   for (Call& call : calls) {
     acquisition->set_position(call.previous_slot.restart_lsn, call.previous_slot.confirmed_lsn,
+                              call.previous_slot.backfill,
                               /*is_caught_up=*/false);
     call.previous_slot = acquisition->get_slot();
     calls_.push_back(std::move(call));
   }
   const slot::Slot& source = acquisitions_.at(source_name)->get_slot();
-  acquisition->set_position(source.restart_lsn, source.confirmed_lsn, /*is_caught_up=*/false);
+  acquisition->set_position(source.restart_lsn, source.confirmed_lsn, source.backfill,
+                            /*is_caught_up=*/false);
   return acquisition->get_slot().confirmed_lsn;
 }
 
@@ -98,6 +100,7 @@ slot::Slot DeferredAdvances::preview_slot(slot::Slot slot) {
     slot.holder = {};
     slot.restart_lsn = entry->second->get_slot().restart_lsn;
     slot.confirmed_lsn = entry->second->get_slot().confirmed_lsn;
+    slot.backfill = entry->second->get_slot().backfill;
   }
   return slot;
 }

@@ -36,9 +36,10 @@ class DeferredAdvances {
   AcquisitionPtr acquire_slot(const std::string& name);
 
   // Advances the slot to `position`: at once, unless `has_rows` or the slot has a deferred advance.
-  // For `is_caught_up`, see slot::Command.
+  // For `is_caught_up`, see slot::Command. `backfill` is the state at `position`.
   void advance_slot(const AcquisitionPtr& acquisition, slot::SlotPosition position,
-                    bool is_caught_up, bool has_rows, std::optional<Receiver> scan = std::nullopt);
+                    const slot::BackfillState& backfill, bool is_caught_up, bool has_rows,
+                    std::optional<Receiver> scan = std::nullopt);
 
   // Gives the new slot `copy` the deferred advances of its source, which are then committed or
   // undone for both. Returns its deferred confirmed_lsn.

@@ -111,6 +111,8 @@ constexpr SettingDefinition kDefinitions[] = {
     {"lock_timeout", kUser, kDuration, "0", "Time limit of a lock wait.", "ms"},
     {"log_min_duration_statement", kReloadable, kDuration, "-1",
      "Duration from which a statement is logged; -1 is off.", "ms", -1},
+    {"logical_slot_backfill", kUser, kBoolean, "off",
+     "Makes new logical slots deliver the existing rows too."},
     {"logical_slot_scope", kUser, kEnum, "cluster", "Scope of new logical slots.", "cluster,local"},
     {"max_connections", kReloadable, kInteger, "10000", "Maximum number of sessions.", "", 1},
     {"max_peer_wal_keep_size", kReloadable, kSize, "-1",

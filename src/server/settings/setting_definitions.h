@@ -32,6 +32,7 @@ enum class Setting : uint16_t {
   kIsSuperuser,
   kLockTimeout,
   kLogMinDurationStatement,
+  kLogicalSlotBackfill,
   kLogicalSlotScope,  // "cluster" or "local"
   kMaxConnections,
   kMaxPeerWalKeepSize,

@@ -30,7 +30,7 @@ constexpr std::string_view kReplicationFunctions[] = {
     "pg_drop_replication_slot",           "pg_logical_slot_get_binary_changes",
     "pg_logical_slot_get_changes",        "pg_logical_slot_peek_binary_changes",
     "pg_logical_slot_peek_changes",       "pg_replication_slot_advance",
-    "pg_sync_replication_slots"};
+    "pg_sync_replication_slots",          "walshift_resync_table"};
 
 // The function itself reports an `oid` that is not a sequence.
 void check_sequence_access(sql::SessionContext& session, Oid oid, sql::Privileges privileges) {

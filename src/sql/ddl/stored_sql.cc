@@ -46,6 +46,7 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "txid_visible_in_snapshot",
     "walshift_alter_node",
     "walshift_reset_cluster_setting",
+    "walshift_resync_table",
     "walshift_set_cluster_setting",
 };
 constexpr std::string_view kVersion4TypeNames[] = {"pg_snapshot", "regprocedure", "tid"};

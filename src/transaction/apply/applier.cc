@@ -113,7 +113,6 @@ void Applier::apply_catalog_changes(std::span<const catalog::Change> changes, Ls
   for (const catalog::StorageId storage_id :
        catalog_->list_dropped_storage_ids(changes, *successor)) {
     statistics_.drop_storage(storage_id, lsn, batch_);
-    batch_.erase_range(storage::make_prefix_range(make_storage_prefix(storage_id)));
     values_.retire_storage(storage_id, lsn);
   }
   for (const catalog::Change& change : changes) {

@@ -182,7 +182,7 @@ void ChunkStager::drain_slice(const catalog::Catalog& catalog) {
   for (size_t count = 0, size = 0; !overlay.storage_ids.empty();
        overlay.storage_ids.pop_back(), overlay.drain_key.clear()) {
     const StorageId storage_id = overlay.storage_ids.back();
-    if (!has_storage(catalog, storage_id)) {
+    if (!has_storage(catalog, storage_id) && !values_.is_storage_retained(storage_id)) {
       continue;  // A storage that has been dropped must stay empty.
     }
     const storage::KeyRange range = storage::make_prefix_range(make_storage_prefix(storage_id));

@@ -5,6 +5,7 @@
 //   kValueQueueState  0                         -> oldest retired LSN, retired size, reclaimed LSN
 //   kOpenValues       begin LSN                 -> OpenTransaction
 //   kChunkValues      begin LSN, chunk LSN      -> the entries of its added and its retired values
+//   kBackfilledStorage storage id               -> nothing; it is written at the last chunk's LSN
 
 #include "transaction/apply/value_reclaimer.h"
 
@@ -63,6 +64,12 @@ ValueReclaimer::ValueReclaimer(const storage::Store& store, storage::Batch& batc
   };
   load_size_pairs(SystemKey::kValueUsage, usages_);
   load_size_pairs(SystemKey::kOpenValues, open_transactions_);
+  for (const auto entries =
+           store.create_iterator(nullptr, make_system_range(SystemKey::kBackfilledStorage));
+       entries->is_valid(); entries->advance()) {
+    backfill_lsns_[read_system_key(entries->get_key()).read_big_endian<uint64_t>()] =
+        entries->get_value().lsn;
+  }
   for (const auto& [storage_id, usage] : usages_) {
     if (is_compactable(usage.stored_size, usage.erased_size)) {
       compactable_ids_.insert(storage_id);
@@ -132,7 +139,28 @@ void ValueReclaimer::abort_open_transactions(Lsn lsn) {
   }
 }
 
+void ValueReclaimer::retain_storage(StorageId storage_id, Lsn lsn) {
+  backfill_lsns_[storage_id] = lsn;
+  batch_.add_mutation(
+      {MutationType::kPut, lsn, make_system_key(SystemKey::kBackfilledStorage, storage_id)});
+}
+
+void ValueReclaimer::erase_rows(StorageId storage_id, Lsn lsn) {
+  batch_.erase_range(storage::make_prefix_range(make_storage_prefix(storage_id)));
+  if (backfill_lsns_.erase(storage_id) != 0) {
+    batch_.add_mutation(
+        {MutationType::kErase, lsn, make_system_key(SystemKey::kBackfilledStorage, storage_id)});
+  }
+}
+
 void ValueReclaimer::retire_storage(StorageId storage_id, Lsn lsn) {
+  if (const auto entry = backfill_lsns_.find(storage_id);
+      entry != backfill_lsns_.end() && entry->second > released_lsn_) {
+    queue_item(lsn, ItemKind::kRows, storage_id,
+               store_.estimate_size(storage::make_prefix_range(make_storage_prefix(storage_id))));
+  } else {
+    erase_rows(storage_id, lsn);
+  }
   if (const auto usage = usages_.find(storage_id); usage != usages_.end()) {
     queue_item(lsn, ItemKind::kStorage, storage_id, usage->second.stored_size);
   }
@@ -203,6 +231,9 @@ bool ValueReclaimer::reclaim_item(ItemKind kind, uint64_t id, std::string_view e
     case ItemKind::kCommittedChunks:
     case ItemKind::kAbortedChunks:
       return reclaim_chunks(id, kind == ItemKind::kCommittedChunks, lsn);
+    case ItemKind::kRows:
+      erase_rows(static_cast<StorageId>(id), lsn);
+      return true;
     case ItemKind::kStorage: {
       const auto storage_id = static_cast<StorageId>(id);
       batch_.erase_range(make_value_range(storage_id));

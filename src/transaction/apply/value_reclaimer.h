@@ -37,6 +37,13 @@ class ValueReclaimer {
   void end_chunked_transaction(Lsn begin_lsn, Lsn lsn, bool is_committed);
   void abort_open_transactions(Lsn lsn);
 
+  // Declares that a slot delivers rows of the storage as of `lsn`, in a chunk of a backfill.
+  void retain_storage(catalog::StorageId storage_id, Lsn lsn);
+  bool is_storage_retained(catalog::StorageId storage_id) const {
+    return backfill_lsns_.contains(storage_id);
+  }
+
+  // Erases the rows of a dropped storage. While a slot may need them, they are queued like values.
   void retire_storage(catalog::StorageId storage_id, Lsn lsn);
 
   // Returns false if reclaim_slice can have nothing to do before another record is applied.
@@ -64,7 +71,7 @@ class ValueReclaimer {
   Lsn get_reclaimed_lsn() const { return reclaimed_lsn_; }
 
  private:
-  enum class ItemKind : uint8_t { kValues, kCommittedChunks, kAbortedChunks, kStorage };
+  enum class ItemKind : uint8_t { kValues, kCommittedChunks, kAbortedChunks, kStorage, kRows };
 
   struct ValueList {
     void add_value(std::string_view key, uint64_t value_size);
@@ -96,6 +103,7 @@ class ValueReclaimer {
   bool reclaim_item(ItemKind kind, uint64_t id, std::string_view entries, Lsn lsn);
   bool reclaim_chunks(Lsn begin_lsn, bool is_committed, Lsn lsn);
   void erase_values(std::string_view entries, Lsn lsn);
+  void erase_rows(catalog::StorageId storage_id, Lsn lsn);
   void save_usage(catalog::StorageId storage_id, Lsn lsn);
   void save_queue_state(Lsn lsn);
 
@@ -103,6 +111,7 @@ class ValueReclaimer {
   storage::Batch& batch_;
   std::map<catalog::StorageId, Usage> usages_;
   std::set<catalog::StorageId> compactable_ids_;
+  std::map<catalog::StorageId, Lsn> backfill_lsns_;   // Of the last retain_storage.
   std::map<Lsn, OpenTransaction> open_transactions_;  // By begin LSN. Only those with values.
 
   // Of the current record.

@@ -120,6 +120,18 @@ TEST(SlotName, FollowsPostgresRules) {
   EXPECT_EQ(validate_name("pg_conflict_detection"), sql_state::kReservedName);
 }
 
+TEST(Command, BackfillIsRecognizedWithoutDecoding) {
+  for (auto operation = Operation::kCreate; is_defined(operation, kNewestFormatVersion);
+       operation = static_cast<Operation>(static_cast<int>(operation) + 1)) {
+    for (const FormatVersion version : {kFormatVersion1, kFormatVersion3, kNewestFormatVersion}) {
+      if (is_defined(operation, version)) {
+        EXPECT_EQ(is_backfill_command(encode_command({operation, kFirstSession, "a"}, version)),
+                  operation == Operation::kBackfill);
+      }
+    }
+  }
+}
+
 TEST(Command, DescriptionIsOneLine) {
   EXPECT_EQ(describe_command({.operation = Operation::kDrop, .name = "a\nb"}), R"(drop slot=a\nb)");
 }

@@ -1,0 +1,95 @@
+#include "decoding/table_selection.h"
+
+#include <absl/strings/str_join.h>
+
+#include <algorithm>
+#include <set>
+
+#include "types/identifier.h"
+
+namespace walshift::decoding {
+namespace {
+
+constexpr const char* kPublicationNames = "publication_names";
+
+bool has_column(const catalog::Table& table, catalog::AttributeNumber number) {
+  return std::cmp_less_equal(number, table.columns.size()) && !table.get_column(number).is_dropped;
+}
+
+// Returns the row filter of each rule, with those of its columns that `other_table` has too.
+auto list_contents(std::vector<PublicationRule> rules, const catalog::Table& other_table) {
+  std::set<std::pair<std::string, std::vector<catalog::AttributeNumber>>> contents;
+  for (PublicationRule& rule : rules) {
+    std::erase_if(rule.columns, [&](auto number) { return !has_column(other_table, number); });
+    contents.emplace(std::move(rule.row_filter), std::move(rule.columns));
+  }
+  return contents;
+}
+
+}  // namespace
+
+slot::SelectionOptions make_selection_options(const PluginOptions& options) {
+  slot::SelectionOptions selection;
+  for (const auto& [name, value] : options) {
+    if (name == kPublicationNames) {
+      std::set<std::string> publication_names;
+      for (const std::string& publication : types::split_identifiers(value.value_or(""), ',')) {
+        publication_names.insert(types::quote_identifier(publication));
+      }
+      selection[name] = absl::StrJoin(publication_names, ",");
+    } else if (name == "add-tables" || name == "filter-tables") {
+      selection[name] = value.value_or("");
+    }
+  }
+  return selection;
+}
+
+TableSelection::TableSelection(const slot::SelectionOptions& options,
+                               const catalog::Catalog& catalog)
+    : catalog_(catalog) {
+  if (const auto names = options.find(kPublicationNames); names != options.end()) {
+    publications_.emplace();
+    for (const std::string& name : types::split_identifiers(names->second, ',')) {
+      if (const catalog::Publication* publication = catalog.find_publication(name)) {
+        publications_->add_publication(*publication);
+      }
+    }
+    return;
+  }
+  PluginOptions plugin_options;
+  for (const auto& [name, value] : options) {
+    plugin_options.push_back({name, value});
+  }
+  name_filter_ = Wal2jsonSettings(plugin_options).tables;
+}
+
+std::vector<PublicationRule> TableSelection::list_rules(const catalog::Table& table) const {
+  if (table.is_view()) {
+    return {};
+  }
+  if (publications_) {
+    return publications_->list_rules(table);
+  }
+  return std::vector<PublicationRule>(
+      name_filter_.accepts_name({catalog_.find_schema(table.schema_oid)->name, table.name}) ? 1
+                                                                                            : 0);
+}
+
+bool TableSelection::has_same_contents(const catalog::Table& table,
+                                       const TableSelection& old_selection,
+                                       const catalog::Table& old_table) const {
+  using Actions = catalog::PublishedActions;
+  const std::vector<PublicationRule> rules = list_rules(table);
+  const std::vector<PublicationRule> old_rules = old_selection.list_rules(old_table);
+  // The consumer has missed the changes of an action that was not published.
+  for (const auto action :
+       {&Actions::has_insert, &Actions::has_update, &Actions::has_delete, &Actions::has_truncate}) {
+    if (std::ranges::any_of(rules, action, &PublicationRule::actions) &&
+        std::ranges::none_of(old_rules, action, &PublicationRule::actions)) {
+      return false;
+    }
+  }
+  return list_contents(rules, old_table) == list_contents(old_rules, table);
+}
+
+}  // namespace walshift::decoding

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "decoding/publication_set.h"
+#include "decoding/wal2json_settings.h"
+#include "slot/backfill.h"
+
+namespace walshift::decoding {
+
+// Returns those of a stream's valid `options` that select tables. Equivalent lists of publications
+// have the same result.
+slot::SelectionOptions make_selection_options(const PluginOptions& options);
+
+// The tables of one catalog that a stream with `options` delivers. `catalog` must outlive it.
+class TableSelection {
+ public:
+  TableSelection(const slot::SelectionOptions& options, const catalog::Catalog& catalog);
+
+  bool contains(const catalog::Table& table) const { return !list_rules(table).empty(); }
+
+  // True if a consumer that has `old_table` under `old_selection` has the rows and columns that
+  // this selection delivers of `table`, apart from columns that were added to it or dropped.
+  bool has_same_contents(const catalog::Table& table, const TableSelection& old_selection,
+                         const catalog::Table& old_table) const;
+
+ private:
+  std::vector<PublicationRule> list_rules(const catalog::Table& table) const;
+
+  const catalog::Catalog& catalog_;
+  std::optional<PublicationSet> publications_;  // For pgoutput.
+  Wal2jsonSettings::NameFilter name_filter_;
+};
+
+}  // namespace walshift::decoding
