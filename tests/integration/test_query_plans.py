@@ -232,3 +232,9 @@ def test_plan_of_a_simple_query_follows_its_literals(connection):
             "SELECT * FROM tickets WHERE nextval('read_rows') > 0 AND state = %s "
             "ORDER BY opened_at LIMIT 5", [state])
         assert connection.execute("SELECT currval('read_rows')").fetchone()[0] <= max_row_count
+
+
+@pytest.mark.parametrize("table", ["pg_class", "pg_replication_slots", "information_schema.tables"])
+def test_explain_names_the_columns_of_a_system_table(connection, table):
+    plan = connection.execute(f"EXPLAIN SELECT FROM {table} WHERE tableoid > 1").fetchall()
+    assert "tableoid > " in str(plan)

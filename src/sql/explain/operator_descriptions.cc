@@ -137,7 +137,9 @@ void ValuesScan::describe_step(Explainer& explainer, PlanNode& node) const {
 
 void VirtualTableScan::describe_step(Explainer& explainer, PlanNode& node) const {
   node = {"Seq Scan", item->virtual_table->name};
-  explainer.name_columns(item->virtual_table->columns, item->variables);
+  const auto [first, count] = item->variables;
+  explainer.name_columns(item->virtual_table->columns, {first, count - 1});
+  explainer.name_variable(first + count - 1, "tableoid");
 }
 
 void FunctionScan::describe_step(Explainer& explainer, PlanNode& node) const {
