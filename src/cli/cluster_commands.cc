@@ -278,11 +278,9 @@ void request_leadership(const NodeLayout& node, const std::string& target, Term 
                   node.get_qualified_name() + " to accept writes", deadline)) {
     throw make_error("it was elected but does not accept writes");
   }
-  fmt::print("{} is the primary.\n", node.get_qualified_name());
 }
 
-void switch_primary(const Path& data_directory, std::string_view node_name) {
-  const NodeLayout node = select_one_node(data_directory, node_name);
+void promote_node(const NodeLayout& node) {
   Json status;
   wait_until([&] { return !(status = fetch_node_status(node)).value("is_warming", false); },
              node.get_qualified_name() + " to load the primary's working set",
@@ -294,6 +292,11 @@ void switch_primary(const Path& data_directory, std::string_view node_name) {
         .with_hint("Start it with walshift cluster up.");
   }
   request_leadership(node, "/promote", status["term"]);
+}
+
+void switch_primary(const NodeLayout& node) {
+  promote_node(node);
+  fmt::print("{} is the primary.\n", node.get_qualified_name());
 }
 
 void stop_cluster(const Path& data_directory, std::string_view node_name, std::string_view host) {

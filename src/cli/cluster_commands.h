@@ -19,7 +19,9 @@ void start_cluster(const Path& data_directory, const ClusterOptions& options,
 // Sends `node`, which is in `term`, a signed POST to `target`, and returns when it accepts writes.
 void request_leadership(const NodeLayout& node, const std::string& target, Term term);
 
-void switch_primary(const Path& data_directory, std::string_view node_name);
+// Both make `node` the primary, and the second one says so.
+void promote_node(const NodeLayout& node);
+void switch_primary(const NodeLayout& node);
 
 // Throws if a node that `node_name` or `host` selects may still run. Without either, it stops the
 // nodes that run from `data_directory`.

@@ -215,8 +215,9 @@ void force_election(const Path& data_directory, std::string_view cluster_name,
     throw Error(kObjectNotInPrerequisiteState, "cannot {}: no running node has data", kAction);
   }
   confirm_data_loss(target, accepts_data_loss);
-  request_leadership(select_nodes(cluster, target["name"].get<std::string>()).front(),
-                     "/force-election", target["term"]);
+  const NodeLayout node = select_nodes(cluster, target["name"].get<std::string>()).front();
+  request_leadership(node, "/force-election", target["term"]);
+  fmt::print("{} is the primary.\n", node.get_qualified_name());
 }
 
 }  // namespace walshift::cli

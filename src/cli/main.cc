@@ -9,6 +9,7 @@
 #include "cli/cluster_commands.h"
 #include "cli/credential_commands.h"
 #include "cli/directory_guards.h"
+#include "cli/evacuation.h"
 #include "cli/force_commands.h"
 #include "cli/gateway_command.h"
 #include "cli/hosts_file.h"
@@ -224,10 +225,18 @@ void add_status_command(CLI::App& cluster, Arguments& arguments) {
 void add_leadership_commands(CLI::App& cluster, Arguments& arguments) {
   CLI::App* switchover =
       add_cluster_command(cluster, arguments, "switchover", "Make a standby the primary");
-  switchover->add_option("--to", arguments.node_name, "The new primary")
-      ->required()
-      ->type_name("[CLUSTER/]NAME");
-  switchover->callback([&] { switch_primary(arguments.path, arguments.node_name); });
+  CLI::App* target = switchover->add_option_group("target")->require_option(1);
+  target->add_option("--to", arguments.node_name, "The new primary")->type_name("[CLUSTER/]NAME");
+  const CLI::Option* zone =
+      target->add_option("--evacuate-zone", "Move every cluster's primary out of this zone")
+          ->type_name("NAME");
+  switchover->callback([&arguments, zone] {
+    if (zone->count() > 0) {
+      evacuate_zone(arguments.path, consensus::parse_zone(zone->as<std::string>()));
+    } else {
+      switch_primary(select_one_node(arguments.path, arguments.node_name));
+    }
+  });
 
   CLI::App* force = add_cluster_command(cluster, arguments, "force-primary",
                                         "Recover from the permanent loss of an election quorum");

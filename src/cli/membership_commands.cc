@@ -9,6 +9,7 @@
 #include "cli/cluster_status.h"
 #include "cli/credential_commands.h"
 #include "cli/directory_guards.h"
+#include "cli/evacuation.h"
 #include "cli/node_launcher.h"
 #include "cli/node_process.h"
 #include "cli/polling.h"
@@ -67,23 +68,13 @@ SqlConnection connect_to_primary(const Nodes& cluster) {
   return SqlConnection(wait_for_primary(cluster).format_dsn_with_password());
 }
 
-void demote_primary(const Path& data_directory, const Nodes& cluster, const NodeLayout& node) {
-  Nodes standbys = select_by_role(cluster, {"standby"});
-  const Json status = fetch_status(cluster);
-  std::erase_if(standbys, [&](const NodeLayout& standby) {
-    return get_node_entry(status, standby)["is_voter"] == false;
-  });
-  // A standby with a full disk refuses the promotion itself, unless the primary's is full too.
-  const auto successor = std::ranges::min_element(standbys, {}, [&](const NodeLayout& standby) {
-    const Json& entry = get_node_entry(status, standby);
-    return std::tuple(has_problem(entry, "disk_full"), entry["lag_bytes"] > kMaxHealthyLag,
-                      -entry.value("priority", consensus::kDefaultPriority));
-  });
-  if (standbys.empty()) {
+void replace_primary(const Nodes& cluster, const NodeLayout& node) {
+  const std::optional<NodeLayout> successor = choose_successor(cluster);
+  if (!successor) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "{} is the primary, and no standby can succeed it", node.get_qualified_name());
   }
-  switch_primary(data_directory, successor->get_qualified_name());
+  switch_primary(*successor);
 }
 
 // Returns whether the node answers queries. Throws if a problem blocks it, or the cluster has no
@@ -327,8 +318,7 @@ SqlConnection acquire_maintenance_lock(const Nodes& cluster) {
 
 // Like acquire_maintenance_lock, and `node` is then not the primary. Calls `check_cluster`, under
 // the lock, before a switchover and before it returns.
-SqlConnection reserve_standby(const Path& data_directory, const Nodes& cluster,
-                              const NodeLayout& node,
+SqlConnection reserve_standby(const Nodes& cluster, const NodeLayout& node,
                               const std::function<void(SqlConnection& primary)>& check_cluster) {
   while (true) {
     SqlConnection primary = acquire_maintenance_lock(cluster);
@@ -337,7 +327,7 @@ SqlConnection reserve_standby(const Path& data_directory, const Nodes& cluster,
       primary.execute_query("SELECT 1");  // Throws if a failover has ended the lock meanwhile.
       return primary;
     }
-    demote_primary(data_directory, cluster, node);
+    replace_primary(cluster, node);
   }
 }
 
@@ -467,7 +457,7 @@ void alter_node(const Path& data_directory, std::string_view node_name,
   const Nodes cluster = select_cluster_members(load_nodes(data_directory), {node});
   check_file_owners(cluster);
   SqlConnection primary = change.is_voting == false
-                              ? reserve_standby(data_directory, cluster, node, check_version_4)
+                              ? reserve_standby(cluster, node, check_version_4)
                               : connect_to_primary(cluster);
   check_version_4(primary);
   call_with_change(primary, "walshift_alter_node", {node.configuration.node_name}, change);
@@ -504,10 +494,13 @@ void remove_node(const Path& data_directory, std::string_view node_name) {
   const Nodes cluster = select_cluster_members(load_nodes(data_directory), {node});
   check_file_owners(cluster);
   // The primary itself refuses a removal that would leave no responsive majority.
-  SqlConnection primary = reserve_standby(data_directory, cluster, node, [](SqlConnection&) {});
+  SqlConnection primary = reserve_standby(cluster, node, [](SqlConnection&) {});
   remove_member(data_directory, primary, node, node.configuration.node_name);
   fmt::print("{} is removed. Its directory \"{}\" can be deleted.\n", node.get_qualified_name(),
              node.configuration.data_directory.native());
+  if (!get_member(node.configuration, node.configuration.node_name).zone.empty()) {
+    fmt::print("The cluster {}.\n", format_fault_tolerance(fetch_status(cluster)["clusters"][0]));
+  }
 }
 
 void restart_cluster(const Path& data_directory, std::string_view node_name,
@@ -524,9 +517,8 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
   std::ranges::partition(nodes, std::not_fn(is_primary));
   for (const NodeLayout& node : nodes) {
     const Nodes cluster = select_cluster_members(all_nodes, {node});
-    const SqlConnection lock_holder =
-        reserve_standby(data_directory, cluster, node,
-                        [&](SqlConnection& primary) { check_redundancy(cluster, node, primary); });
+    const SqlConnection lock_holder = reserve_standby(
+        cluster, node, [&](SqlConnection& primary) { check_redundancy(cluster, node, primary); });
     std::optional<DirectoryLock> lock(std::in_place, data_directory);
     if (!find_node_process(node)) {
       throw Error(sql_state::kObjectNotInPrerequisiteState, "{} has stopped meanwhile",

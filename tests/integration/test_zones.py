@@ -138,6 +138,29 @@ def test_restart_refuses_the_only_node_of_the_second_zone(start_cluster):
         "restart", "--node", "node4", check=False).stderr
 
 
+def test_evacuation_moves_every_primary_out_of_a_zone(start_cluster):
+    cluster = start_cluster(zones=ZONES)
+
+    def evacuate_zone(zone):
+        return cluster.run_command("switchover", "--evacuate-zone", zone, check=False)
+
+    cluster.run_command("up", "--base-port", cluster.base_port, "--clusters", 3, "--zones", "a,b,c")
+    try:
+        cluster.run_command("switchover", "--to", "cluster3/node3")
+        assert "no node is in zone" in evacuate_zone("d").stderr
+        result = evacuate_zone("A")
+        assert result.returncode == 0 and "[3/3]" in result.stdout
+        status = json.loads(cluster.run_command("status", "--json").stdout)
+        assert [node["zone"] for entry in status["clusters"] for node in entry["nodes"]
+                if node["role"] == "primary"] == ["b", "b", "c"]
+        for name in "cluster2/node1", "cluster2/node3":
+            cluster.run_command("down", "--node", name)
+        result = evacuate_zone("b")
+        assert "cluster2: failed" in result.stdout and "1 of 3 cluster(s)" in result.stderr
+    finally:
+        cluster.stop()
+
+
 def initialize_fleet(binary, directory, lines, *arguments):
     (directory / "hosts").write_text("\r\n".join(lines))
     return run_command(binary, "cluster", "init", "--data-directory", directory / "fleet",
