@@ -1,5 +1,6 @@
 #include "consensus/quorum.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <bit>
