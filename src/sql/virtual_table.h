@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -15,9 +16,20 @@ namespace walshift::sql {
 
 class SessionContext;
 
+// What the name or the OID in a column identifies, if a condition on it narrows a scan.
+enum class KeyRole : uint8_t { kNone, kRelation, kSchema };
+
 struct VirtualColumn {
   std::string name;
   types::Type type;
+  KeyRole key_role = KeyRole::kNone;
+};
+
+// A scan needs only the rows that have one of `values` in a column of this role.
+struct VirtualKey {
+  KeyRole role;
+  bool has_names;                    // Otherwise the values are OIDs.
+  std::vector<types::Value> values;  // None is NULL.
 };
 
 // Each row has one value per column.
@@ -31,6 +43,9 @@ struct VirtualTable {
   std::vector<VirtualColumn> columns;
   // Called at most once per execution of a statement, possibly by several sessions at once.
   std::function<VirtualRows(SessionContext&)> read_rows;
+  // Required if a column has a key role. Returns at least the rows that match all keys, of which
+  // each role has at most one. An execution can call it for many keys.
+  std::function<VirtualRows(SessionContext&, std::span<const VirtualKey>)> read_rows_by_keys{};
 };
 
 // Add all tables before the first session starts; the const methods are then thread-safe. Pointers

@@ -60,7 +60,7 @@ void add_checkpoint_row(const Catalog&, RowBuilder& rows) {
 
 // Adds a row that names each table, and calls `complete_row` for it.
 void add_table_rows(const Catalog& catalog, RowBuilder& rows, const auto& complete_row) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     if (!table->is_view()) {
       rows.add_row({{"relid", oid},
                     {"schemaname", catalog.find_schema(table->schema_oid)->name},
@@ -105,7 +105,7 @@ void register_counter_views(sql::VirtualTableRegistry& tables, sql::FunctionRegi
       "vacuum_count:int8=0 autovacuum_count:int8=0 analyze_count:int8 autoanalyze_count:int8";
   // All tables share the row store's files and cache.
   constexpr std::string_view kTableIoColumns =
-      "relid:oid schemaname:name relname:name heap_blks_read:int8 heap_blks_hit:int8 "
+      "*relid:oid ^schemaname:name *relname:name heap_blks_read:int8 heap_blks_hit:int8 "
       "idx_blks_read:int8 idx_blks_hit:int8 toast_blks_read:int8 toast_blks_hit:int8 "
       "tidx_blks_read:int8 tidx_blks_hit:int8";
   sql::system::add_relations(

@@ -1,5 +1,7 @@
 #include "sql/executor/sources.h"
 
+#include <absl/container/node_hash_map.h>
+
 #include <algorithm>
 
 #include "common/check.h"
@@ -30,6 +32,36 @@ RowStream open_function_stream(const RowFunction& function, Execution& execution
   }
 }
 
+// Reads the rows of each combination of key values once per execution.
+const VirtualRows& read_virtual_rows(const VirtualTableScan& scan, Execution& execution) {
+  const VirtualTable& table = *scan.item->virtual_table;
+  if (scan.keys.empty()) {
+    return execution.get_state(&table, [&] { return table.read_rows(execution.get_session()); });
+  }
+  std::vector<VirtualKey> keys;
+  std::string encoded_keys;
+  for (const VirtualTableScan::Key& key : scan.keys) {
+    const types::Value value = evaluate_expression(*key.value, execution);
+    std::vector<types::Value> values =
+        key.is_list && !value.is_null() ? value.get_array().elements : std::vector{value};
+    std::erase_if(values, std::mem_fn(&types::Value::is_null));
+    ByteWriter writer(encoded_keys);
+    writer.write_varint(values.size());
+    for (const types::Value& element : values) {
+      key.has_names ? writer.write_string(element.get_text())
+                    : writer.write_fixed(element.get_integer());
+    }
+    keys.push_back({key.role, key.has_names, std::move(values)});
+  }
+  auto& results = execution.get_state(
+      scan.keys.data(), [] { return absl::node_hash_map<std::string, VirtualRows>(); });
+  if (const auto entry = results.find(encoded_keys); entry != results.end()) {
+    return entry->second;
+  }
+  return results.emplace(encoded_keys, table.read_rows_by_keys(execution.get_session(), keys))
+      .first->second;
+}
+
 }  // namespace
 
 RowStream SingleRow::open_stream(Execution&) const { co_yield RowReady{}; }
@@ -45,9 +77,7 @@ RowStream ValuesScan::open_stream(Execution& execution) const {
 }
 
 RowStream VirtualTableScan::open_stream(Execution& execution) const {
-  const VirtualRows& rows = execution.get_state(
-      item->virtual_table, [&] { return item->virtual_table->read_rows(execution.get_session()); });
-  for (const types::Row& row : rows) {
+  for (const types::Row& row : read_virtual_rows(*this, execution)) {
     runtime::yield_if_due();
     const std::span<types::Value> variables = execution.get_variables(item->variables);
     WALSHIFT_CHECK(row.size() + 1 == variables.size());

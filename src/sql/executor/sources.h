@@ -21,8 +21,20 @@ struct ValuesScan {
   void describe_step(Explainer& explainer, PlanNode& node) const;
 };
 
+enum class KeyRole : uint8_t;
+
 struct VirtualTableScan {
+  // Becomes a VirtualKey when the scan opens.
+  struct Key {
+    KeyRole role;
+    const Expression* value;
+    bool has_names;
+    bool is_list;        // `value` is an array.
+    bool is_correlated;  // `value` reads outer variables.
+  };
+
   const FromItem* item;
+  std::vector<Key> keys;
 
   RowStream open_stream(Execution& execution) const;
   void describe_step(Explainer& explainer, PlanNode& node) const;

@@ -12,11 +12,15 @@
 #include "sql/planner/query_planner.h"
 #include "sql/planner/scan_planner.h"
 #include "sql/planner/subquery_planner.h"
+#include "sql/planner/virtual_keys.h"
+#include "sql/virtual_table.h"
 
 namespace walshift::sql {
 namespace {
 
 constexpr double kVirtualTableRowCount = 100;
+// A catalog of all relations can be large, and lookups in it never cost much more than a scan.
+constexpr double kCatalogScanFactor = 100;
 
 Candidate make_source(Operator step, double row_count) {
   Candidate plan{.estimate = {row_count}};
@@ -39,11 +43,28 @@ Candidate plan_functions(const FromItem& item, Planner& planner) {
   return plan;
 }
 
-// For the items that no condition can enter.
-Candidate plan_computed_rows(const FromItem& item, Planner& planner) {
+Candidate plan_virtual_table(const FromItem& item, const Conjuncts& conjuncts, Planner& planner) {
+  VirtualTableScan scan{&item,
+                        choose_virtual_keys(item, conjuncts, planner.collect_live_variables(item))};
+  // The filter applies the keys' selectivity to the row count.
+  Candidate plan{
+      .estimate = {kVirtualTableRowCount},
+      .has_outer_key = std::ranges::any_of(scan.keys, &VirtualTableScan::Key::is_correlated)};
+  const bool is_selective = !scan.keys.empty() && scan.keys[0].role == KeyRole::kRelation;
+  const bool has_key_column = std::ranges::any_of(
+      item.virtual_table->columns,
+      [](const VirtualColumn& column) { return column.key_role == KeyRole::kRelation; });
+  plan.add_row_cost(has_key_column && !is_selective ? kCatalogScanFactor * cost::kComputedRow
+                                                    : cost::kComputedRow);
+  plan.set_root(std::move(scan));
+  return plan;
+}
+
+// For the items that leave all conditions to a filter.
+Candidate plan_computed_rows(const FromItem& item, const Conjuncts& conjuncts, Planner& planner) {
   switch (item.kind) {
     case FromKind::kVirtualTable:
-      return make_source(VirtualTableScan{&item}, kVirtualTableRowCount);
+      return plan_virtual_table(item, conjuncts, planner);
     case FromKind::kFunction:
       return plan_functions(item, planner);
     case FromKind::kValues:
@@ -96,7 +117,7 @@ Candidate plan_source(const FromItem& item, const Conjuncts& conjuncts, const Go
     case FromKind::kBarrier:
       return plan_barrier(item, conjuncts, goal, planner);
     default: {
-      Candidate plan = plan_computed_rows(item, planner);
+      Candidate plan = plan_computed_rows(item, conjuncts, planner);
       planner.mark_presence(plan, item);
       add_conditions(plan, conjuncts, planner.collect_live_variables(item), goal, planner);
       return plan;

@@ -28,7 +28,7 @@ Value make_setting_list(const catalog::Role& role, bool is_for_database) {
 }
 
 void add_role_setting_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const catalog::Role* role : list_roles(catalog)) {
+  for (const catalog::Role* role : iterate_with_yields(list_roles(catalog))) {
     for (const Oid database_oid : {kInvalidOid, kDatabaseOid}) {
       if (const Value list = make_setting_list(*role, database_oid != kInvalidOid);
           !list.is_null()) {
@@ -41,7 +41,7 @@ void add_role_setting_rows(const Catalog& catalog, RowBuilder& rows) {
 void add_default_grant_rows(const Catalog& catalog, RowBuilder& rows) {
   static const std::map<std::string, char> kCodes = {
       {"table", 'r'}, {"sequence", 'S'}, {"schema", 'n'}};
-  for (const catalog::Role* role : list_roles(catalog)) {
+  for (const catalog::Role* role : iterate_with_yields(list_roles(catalog))) {
     for (const catalog::DefaultGrants* entry : list_default_grants(catalog, *role)) {
       rows.add_row({{"oid", entry->oid},
                     {"defaclrole", role->oid},
@@ -53,7 +53,7 @@ void add_default_grant_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_user_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const catalog::Role* role : list_roles(catalog)) {
+  for (const catalog::Role* role : iterate_with_yields(list_roles(catalog))) {
     if (role->can_login) {
       rows.add_row({{"usename", role->name},
                     {"usesysid", role->oid},
@@ -67,7 +67,7 @@ void add_user_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_role_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const catalog::Role* role : list_roles(catalog)) {
+  for (const catalog::Role* role : iterate_with_yields(list_roles(catalog))) {
     const bool is_initial = role->oid == kInitialRoleOid;
     rows.add_row({{"oid", role->oid},
                   {"rolname", role->name},
@@ -90,7 +90,7 @@ void refuse_password_access(const Catalog&, RowBuilder&) {
 }
 
 void add_membership_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const catalog::Role* role : list_roles(catalog)) {
+  for (const catalog::Role* role : iterate_with_yields(list_roles(catalog))) {
     for (const Oid parent_oid : role->parent_oids) {
       rows.add_row(
           {{"roleid", parent_oid}, {"member", role->oid}, {"inherit_option", role->inherits}});

@@ -4,6 +4,7 @@
 #include "sql/binder/deparse.h"
 #include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
+#include "sql/system/column_index.h"
 #include "sql/system/relation_builder.h"
 #include "types/identifier.h"
 
@@ -96,14 +97,12 @@ std::string format_foreign_key(const catalog::Table& table, const catalog::Forei
 }
 
 Value find_not_null_definition(const catalog::Catalog& catalog, Oid oid) {
-  Value definition;
-  visit_column_oids(catalog, [&](const catalog::Table& table, Oid first_oid) {
-    if (const Oid index = oid - first_oid;
-        index < table.columns.size() && table.columns[index].is_not_null) {
-      definition = Value::from_text("NOT NULL " + quote_identifier(table.columns[index].name));
-    }
-  });
-  return definition;
+  const auto [table_oid, number] = ColumnIndex::get_for_catalog(catalog)->find_column(oid);
+  if (table_oid == kInvalidOid) {
+    return {};
+  }
+  const catalog::Column& column = catalog.find_table(table_oid)->get_column(number);
+  return make_nullable(column.is_not_null, "NOT NULL " + quote_identifier(column.name));
 }
 
 Value get_constraint_definition(const FunctionCall& call) {
@@ -160,10 +159,9 @@ Value get_serial_sequence(const FunctionCall& call) {
     throw Error(sql_state::kUndefinedColumn, "column \"{}\" of relation \"{}\" does not exist",
                 call[1].get_text(), call[0].get_text());
   }
-  for (const auto& [oid, sequence] : catalog.list_sequences()) {
-    if (sequence->owner_table_oid == table_oid && sequence->owner_column == column->number) {
-      return Value::from_text(catalog.format_qualified_name(sequence->schema_oid, sequence->name));
-    }
+  if (const catalog::Sequence* sequence = catalog.find_sequence(
+          ColumnIndex::get_for_catalog(catalog)->find_owned_sequence(table_oid, column->number))) {
+    return Value::from_text(catalog.format_qualified_name(sequence->schema_oid, sequence->name));
   }
   return {};
 }

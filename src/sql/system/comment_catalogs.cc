@@ -32,7 +32,7 @@ Oid find_object_class(const Catalog& catalog, const catalog::Comment& comment) {
 }
 
 void add_description_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, comments] : catalog.list_comments()) {
+  for (const auto& [oid, comments] : iterate_with_yields(catalog.list_comments())) {
     for (const catalog::Comment& comment : comments->entries) {
       if (const Oid class_oid = find_object_class(catalog, comment)) {
         rows.add_row({{"objoid", comment.object_oid},

@@ -30,18 +30,18 @@ class DependencyWriter {
   DependencyWriter(const Catalog& catalog, RowBuilder& rows) : catalog_(catalog), rows_(rows) {}
 
   void add_all_rows() {
-    for (const auto& [oid, type] : catalog_.get_enums()) {
+    for (const auto& [oid, type] : iterate_with_yields(catalog_.get_enums())) {
       add_row({kTypeCatalogOid, oid}, {kNamespaceCatalogOid, type->schema_oid});
     }
-    for (const auto& [oid, schema] : catalog_.get_schemas()) {
+    for (const auto& [oid, schema] : iterate_with_yields(catalog_.get_schemas())) {
       for (const catalog::Extension& extension : schema->extensions) {
         add_row({kExtensionCatalogOid, extension.oid}, {kNamespaceCatalogOid, oid});
       }
     }
-    for (const auto& [oid, sequence] : catalog_.list_sequences()) {
+    for (const auto& [oid, sequence] : rows_.list_sequences()) {
       add_sequence(*sequence);
     }
-    visit_column_oids(catalog_, [this](const catalog::Table& table, Oid first_oid) {
+    visit_column_oids(catalog_, rows_, [this](const catalog::Table& table, Oid first_oid) {
       add_row({kClassCatalogOid, table.oid}, {kNamespaceCatalogOid, table.schema_oid});
       add_columns(table, first_oid);
       add_indexes(table);
@@ -57,7 +57,7 @@ class DependencyWriter {
         add_row(address, {kPublicationCatalogOid, oid}, kAutomatic);
         add_row(address, {kNamespaceCatalogOid, schema_oid}, kAutomatic);
       }
-      for (const catalog::PublicationTable& entry : publication->tables) {
+      for (const catalog::PublicationTable& entry : iterate_with_yields(publication->tables)) {
         const Address address{kPublicationTableCatalogOid, entry.oid};
         add_row(address, {kPublicationCatalogOid, oid}, kAutomatic);
         add_row(address, {kClassCatalogOid, entry.table_oid}, kAutomatic);
@@ -175,8 +175,8 @@ class DependencyWriter {
   absl::flat_hash_map<std::string, Oid> sequence_oids_;  // By the literal of the qualified name.
 };
 
-void add_rule_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+void add_rule_rows(const Catalog&, RowBuilder& rows) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     if (table->is_view()) {
       rows.add_row({{"oid", oid}, {"ev_class", oid}});
     }
@@ -194,7 +194,7 @@ void add_dependency_catalogs(VirtualTableRegistry& registry) {
                     DependencyWriter(catalog, rows).add_all_rows();
                   }},
                  {"pg_rewrite", kRuleCatalogOid,
-                  "oid:oid rulename:name=_RETURN ev_class:oid ev_type:char=1 ev_enabled:char=O "
+                  "oid:oid rulename:name=_RETURN *ev_class:oid ev_type:char=1 ev_enabled:char=O "
                   "is_instead:bool=t",
                   add_rule_rows}});
 }

@@ -35,7 +35,7 @@ void add_type_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const types::TypeInfo& type : types::get_all_types()) {
     add_type_row(type, rows);
   }
-  for (const auto& [oid, type] : catalog.get_enums()) {
+  for (const auto& [oid, type] : iterate_with_yields(catalog.get_enums())) {
     for (const Oid type_oid : {oid, types::get_array_type(oid)}) {
       add_type_row(catalog.get_type_info(type_oid), rows);
       rows.update_last_row({{"typnamespace", type->schema_oid},
@@ -46,7 +46,7 @@ void add_type_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_enum_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, type] : catalog.get_enums()) {
+  for (const auto& [oid, type] : iterate_with_yields(catalog.get_enums())) {
     for (int number = 0; const catalog::EnumLabel& label : type->labels) {
       rows.add_row({{"oid", label.oid},
                     {"enumtypid", oid},

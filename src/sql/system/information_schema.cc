@@ -1,3 +1,4 @@
+#include "sql/system/column_index.h"
 #include "sql/system/relation_builder.h"
 #include "types/typmod.h"
 
@@ -11,15 +12,13 @@ constexpr Privileges kColumnPrivileges =
     privilege::kSelect | privilege::kInsert | privilege::kUpdate | privilege::kReferences;
 
 // Returns the tables and views that the session's role owns or has one of `privileges` on.
-std::vector<std::pair<Oid, catalog::TablePtr>> list_visible_tables(
-    const Catalog& catalog, const RowBuilder& rows,
-    Privileges privileges = privilege::kAllOnTable) {
+auto list_visible_tables(const RowBuilder& rows, Privileges privileges = privilege::kAllOnTable) {
   const Authorizer authorizer(rows.get_session());
-  auto tables = catalog.list_tables();
-  std::erase_if(tables, [&](const auto& entry) {
-    return !authorizer.has_privilege(entry.first, privileges | privilege::kOwnership);
+  std::vector<std::pair<Oid, catalog::TablePtr>> tables;
+  std::ranges::copy_if(rows.list_tables(), std::back_inserter(tables), [&](const auto& entry) {
+    return authorizer.has_privilege(entry.first, privileges | privilege::kOwnership);
   });
-  return tables;
+  return iterate_with_yields(std::move(tables));
 }
 
 void add_table_row(const Catalog& catalog, const catalog::Table& table, RowBuilder& rows) {
@@ -38,7 +37,7 @@ void add_constraint_row(const Catalog& catalog, const catalog::Table& table, std
 
 void add_schema_rows(const Catalog& catalog, RowBuilder& rows) {
   const Authorizer authorizer(rows.get_session());
-  for (const auto& [oid, schema] : catalog.get_schemas()) {
+  for (const auto& [oid, schema] : iterate_with_yields(catalog.get_schemas())) {
     if (!authorizer.has_privilege(oid,
                                   privilege::kOwnership | privilege::kUsage | privilege::kCreate)) {
       continue;
@@ -50,7 +49,7 @@ void add_schema_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_table_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : list_visible_tables(catalog, rows)) {
+  for (const auto& [oid, table] : list_visible_tables(rows)) {
     add_table_row(catalog, *table, rows);
     rows.update_last_row({{"table_type", table->is_view() ? "VIEW" : "BASE TABLE"}});
   }
@@ -82,24 +81,25 @@ void assign_type_limits(types::Type type, RowBuilder& rows) {
   }
 }
 
-void assign_identity(const catalog::Column& column, const catalog::Sequence& sequence,
+void assign_identity(const Catalog& catalog, Oid table_oid, const catalog::Column& column,
                      RowBuilder& rows) {
+  const catalog::Sequence* sequence = catalog.find_sequence(
+      ColumnIndex::get_for_catalog(catalog)->find_owned_sequence(table_oid, column.number));
+  if (sequence == nullptr) {
+    return;
+  }
   rows.update_last_row({{"is_identity", "YES"},
                         {"identity_generation",
                          column.identity == catalog::Identity::kAlways ? "ALWAYS" : "BY DEFAULT"},
-                        {"identity_start", std::to_string(sequence.start_value)},
-                        {"identity_increment", std::to_string(sequence.increment)},
-                        {"identity_maximum", std::to_string(sequence.maximum_value)},
-                        {"identity_minimum", std::to_string(sequence.minimum_value)}});
+                        {"identity_start", std::to_string(sequence->start_value)},
+                        {"identity_increment", std::to_string(sequence->increment)},
+                        {"identity_maximum", std::to_string(sequence->maximum_value)},
+                        {"identity_minimum", std::to_string(sequence->minimum_value)}});
 }
 
 void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
   const DisplayOptions options = make_display_options(catalog, rows.get_session());
-  std::map<std::pair<Oid, catalog::AttributeNumber>, catalog::SequencePtr> owned_sequences;
-  for (const auto& [oid, sequence] : catalog.list_sequences()) {
-    owned_sequences[{sequence->owner_table_oid, sequence->owner_column}] = sequence;
-  }
-  for (const auto& [oid, table] : list_visible_tables(catalog, rows, kColumnPrivileges)) {
+  for (const auto& [oid, table] : list_visible_tables(rows, kColumnPrivileges)) {
     for (const catalog::Column& column : table->columns) {
       if (column.is_dropped) {
         continue;
@@ -114,9 +114,8 @@ void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
            {"is_nullable", column.is_not_null ? "NO" : "YES"},
            {"data_type", type.element_type != kInvalidOid ? "ARRAY" : type.sql_name},
            {"udt_name", type.name}});
-      if (const auto sequence = owned_sequences.find({oid, column.number});
-          sequence != owned_sequences.end() && column.identity != catalog::Identity::kNone) {
-        assign_identity(column, *sequence->second, rows);
+      if (column.identity != catalog::Identity::kNone) {
+        assign_identity(catalog, oid, column, rows);
       }
       if (column.is_generated()) {
         rows.update_last_row(
@@ -140,7 +139,7 @@ void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
 
 void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] :
-       list_visible_tables(catalog, rows, privilege::kAllOnTable & ~privilege::kSelect)) {
+       list_visible_tables(rows, privilege::kAllOnTable & ~privilege::kSelect)) {
     for (const catalog::Index* index : table->list_indexes()) {
       if (index->constraint_oid != kInvalidOid) {
         add_constraint_row(catalog, *table, index->name, rows);
@@ -167,7 +166,7 @@ void add_key_column_rows(const Catalog& catalog, RowBuilder& rows) {
       rows.update_last_row({{"column_name", name}, {"ordinal_position", ++position}});
     }
   };
-  for (const auto& [oid, table] : list_visible_tables(catalog, rows, kColumnPrivileges)) {
+  for (const auto& [oid, table] : list_visible_tables(rows, kColumnPrivileges)) {
     for (const catalog::Index* index : table->list_indexes()) {
       if (index->constraint_oid != kInvalidOid) {
         add_key(*table, *index);
@@ -182,7 +181,7 @@ void add_key_column_rows(const Catalog& catalog, RowBuilder& rows) {
 // For a foreign key, these are the referenced columns.
 void add_constraint_column_rows(const Catalog& catalog, RowBuilder& rows) {
   const Authorizer authorizer(rows.get_session());
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     const auto add_columns = [&](std::string_view constraint_name, const catalog::Table& used_table,
                                  const std::vector<catalog::AttributeNumber>& columns) {
       if (!authorizer.has_privilege(used_table.oid, privilege::kOwnership)) {
@@ -217,10 +216,10 @@ void add_information_schema(VirtualTableRegistry& registry) {
           {"schemata", kInvalidOid, "catalog_name:name schema_name:name schema_owner:name",
            add_schema_rows},
           {"tables", kInvalidOid,
-           "table_catalog:name table_schema:name table_name:name table_type:varchar",
+           "table_catalog:name ^table_schema:name *table_name:name table_type:varchar",
            add_table_rows},
           {"columns", kInvalidOid,
-           "table_catalog:name table_schema:name table_name:name column_name:name "
+           "table_catalog:name ^table_schema:name *table_name:name column_name:name "
            "ordinal_position:int4 column_default:varchar is_nullable:varchar data_type:varchar "
            "character_maximum_length:int4 numeric_precision:int4 numeric_precision_radix:int4 "
            "numeric_scale:int4 udt_schema:name=pg_catalog udt_name:name is_identity:varchar=NO "
@@ -231,7 +230,7 @@ void add_information_schema(VirtualTableRegistry& registry) {
            add_column_rows},
           {"table_constraints", kInvalidOid,
            "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
-           "table_schema:name table_name:name constraint_type:varchar=CHECK "
+           "^table_schema:name *table_name:name constraint_type:varchar=CHECK "
            "is_deferrable:varchar=NO initially_deferred:varchar=NO",
            add_constraint_rows},
           {"constraint_column_usage", kInvalidOid,
@@ -240,7 +239,7 @@ void add_information_schema(VirtualTableRegistry& registry) {
            add_constraint_column_rows},
           {"key_column_usage", kInvalidOid,
            "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
-           "table_schema:name table_name:name column_name:name ordinal_position:int4",
+           "^table_schema:name *table_name:name column_name:name ordinal_position:int4",
            add_key_column_rows},
       });
 }

@@ -20,14 +20,14 @@ types::Value get_row_filter(const catalog::PublicationTable& entry) {
 std::vector<PublishedTable> list_published_tables(const Catalog& catalog,
                                                   const catalog::Publication& publication) {
   std::vector<PublishedTable> tables;
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : iterate_with_yields(catalog.list_tables())) {
     if (publication.includes_schema(table->schema_oid) && !table->is_view()) {
       tables.push_back({table.get()});
     } else if (const catalog::PublicationTable* entry = publication.find_table(oid)) {
       tables.push_back({table.get(), entry->columns, get_row_filter(*entry)});
     }
   }
-  for (auto& [table, columns, row_filter] : tables) {
+  for (auto& [table, columns, row_filter] : iterate_with_yields(tables)) {
     const bool has_all_columns = columns.empty();
     for (const catalog::Column& column : table->columns) {
       if (has_all_columns && publication.includes_by_default(column)) {
@@ -61,7 +61,7 @@ void add_publication_rows(const Catalog& catalog, RowBuilder& rows) {
 
 void add_member_table_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, publication] : get_current_publications(catalog, rows)) {
-    for (const catalog::PublicationTable& entry : publication->tables) {
+    for (const catalog::PublicationTable& entry : iterate_with_yields(publication->tables)) {
       rows.add_row({{"oid", entry.oid},
                     {"prpubid", oid},
                     {"prrelid", entry.table_oid},
@@ -82,7 +82,8 @@ void add_member_schema_rows(const Catalog& catalog, RowBuilder& rows) {
 
 void add_published_table_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, publication] : get_current_publications(catalog, rows)) {
-    for (const auto& [table, columns, row_filter] : list_published_tables(catalog, *publication)) {
+    for (const auto& [table, columns, row_filter] :
+         iterate_with_yields(list_published_tables(catalog, *publication))) {
       rows.add_row({{"pubname", publication->name},
                     {"schemaname", catalog.find_schema(table->schema_oid)->name},
                     {"tablename", table->name},
@@ -106,7 +107,8 @@ RowGenerator generate_published_tables(const FunctionCall& call) {
     if (publication == nullptr) {
       throw Error(sql_state::kUndefinedObject, "publication \"{}\" does not exist", text);
     }
-    for (const auto& [table, columns, row_filter] : list_published_tables(catalog, *publication)) {
+    for (const auto& [table, columns, row_filter] :
+         iterate_with_yields(list_published_tables(catalog, *publication))) {
       rows.push_back({Cell(publication->oid).value, Cell(table->oid).value, Cell(columns, 0).value,
                       row_filter});
     }

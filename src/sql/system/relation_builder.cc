@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "sql/functions/registry.h"
+#include "sql/system/column_index.h"
 #include "sql/virtual_table.h"
 #include "transaction/transaction.h"
 #include "types/format.h"
@@ -13,38 +14,29 @@
 namespace walshift::sql::system {
 namespace {
 
-// Omits the copies of indexes and checks that the migration to Unicode rules is building.
-catalog::CatalogPtr hide_replacements(const catalog::CatalogPtr& catalog) {
-  const auto is_replacement = [](const auto& object) { return object.replaced_oid != kInvalidOid; };
-  std::vector<catalog::Change> changes;
-  for (const auto& [oid, original] : catalog->list_tables()) {
-    if (std::ranges::any_of(original->indexes, is_replacement) ||
-        std::ranges::any_of(original->checks, is_replacement)) {
-      catalog::Table table = *original;
-      std::erase_if(table.indexes, is_replacement);
-      std::erase_if(table.checks, is_replacement);
-      changes.push_back(catalog::make_put_change(std::move(table)));
-    }
-  }
-  return changes.empty() ? catalog : catalog->apply_changes(changes);
-}
-
 // The parsed form of a RelationDefinition.
 struct Relation {
   explicit Relation(const RelationDefinition& definition) : add_rows(definition.add_rows) {
     for (const auto column : absl::StrSplit(std::string(definition.columns), ' ')) {
       const std::vector<std::string> parts = absl::StrSplit(column, absl::ByAnyChar(":="));
       const types::Type type = types::resolve_type(parts.at(1));
-      columns.push_back({parts[0], type});
+      const KeyRole role = parts[0].starts_with('*')   ? KeyRole::kRelation
+                           : parts[0].starts_with('^') ? KeyRole::kSchema
+                                                       : KeyRole::kNone;
+      columns.push_back({parts[0].substr(role != KeyRole::kNone ? 1 : 0), type, role});
       defaults.push_back(parts.size() > 2 ? types::parse_text(parts[2], type) : types::Value());
     }
   }
 
-  VirtualRows read_rows(SessionContext& session, std::span<const types::Value> arguments) const {
-    RowBuilder builder(columns, defaults, session, arguments);
-    if (add_rows != nullptr) {
-      add_rows(*hide_replacements(session.get_transaction().get_catalog()), builder);
+  VirtualRows read_rows(SessionContext& session, std::span<const types::Value> arguments,
+                        std::span<const VirtualKey> keys = {}) const {
+    if (add_rows == nullptr) {
+      return {};
     }
+    const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
+    const RelationSelection selection(*catalog, keys);
+    RowBuilder builder(columns, defaults, session, arguments, selection);
+    add_rows(*catalog, builder);
     return builder.release_rows();
   }
 
@@ -55,8 +47,14 @@ struct Relation {
 
 }  // namespace
 
-const VirtualTableRegistry::Tables& RowBuilder::get_virtual_tables() const {
-  return session_.get_virtual_tables().get_tables();
+std::vector<const VirtualTable*> RowBuilder::list_virtual_tables() const {
+  std::vector<const VirtualTable*> tables;
+  for (const auto& [name, table] : session_.get_virtual_tables().get_tables()) {
+    if (selection_.selects_virtual_table(table)) {
+      tables.push_back(&table);
+    }
+  }
+  return tables;
 }
 
 uint32_t RowBuilder::get_frozen_xid() const {
@@ -79,10 +77,13 @@ void RowBuilder::update_last_row(std::initializer_list<Assignment> assignments) 
 void add_relations(VirtualTableRegistry& registry, std::string_view schema_name,
                    std::initializer_list<RelationDefinition> definitions) {
   for (const RelationDefinition& definition : definitions) {
-    const Relation relation(definition);
+    const auto relation = std::make_shared<const Relation>(definition);
     registry.add_table(
-        {std::string(schema_name), std::string(definition.name), definition.oid, relation.columns,
-         [relation](SessionContext& session) { return relation.read_rows(session, {}); }});
+        {std::string(schema_name), std::string(definition.name), definition.oid, relation->columns,
+         [relation](SessionContext& session) { return relation->read_rows(session, {}); },
+         [relation](SessionContext& session, std::span<const VirtualKey> keys) {
+           return relation->read_rows(session, {}, keys);
+         }});
   }
 }
 
@@ -102,11 +103,11 @@ void add_table_function(FunctionRegistry& registry, const RelationDefinition& de
   registry.add_function(std::move(function));
 }
 
-void visit_column_oids(const catalog::Catalog& catalog,
+void visit_column_oids(const catalog::Catalog& catalog, const RowBuilder& rows,
                        const std::function<void(const catalog::Table&, Oid first_oid)>& visitor) {
-  Oid first_oid = UINT32_MAX;
-  for (const auto& [oid, table] : catalog.list_tables()) {
-    visitor(*table, first_oid -= table->columns.size());
+  const auto index = ColumnIndex::get_for_catalog(catalog);
+  for (const auto& [oid, table] : rows.list_tables()) {
+    visitor(*table, index->get_column_oid(oid, 1));
   }
 }
 

@@ -3,12 +3,15 @@
 #include <concepts>
 #include <functional>
 #include <initializer_list>
+#include <ranges>
 #include <span>
 
 #include "catalog/catalog.h"
+#include "runtime/task.h"
 #include "sql/access/privileges.h"
 #include "sql/functions/function.h"
 #include "sql/session_context.h"
+#include "sql/system/relation_selection.h"
 #include "sql/system/system_catalog.h"
 #include "sql/virtual_table.h"
 
@@ -39,6 +42,16 @@ inline types::Value make_nullable(bool condition, const Cell& cell) {
   return condition ? cell.value : types::Value();
 }
 
+// Returns a view of `objects` that yields and checks interrupts before each element. For every loop
+// over objects whose number users control; add_row cannot do so, because some callers hold a mutex.
+template <std::ranges::viewable_range Range>
+auto iterate_with_yields(Range&& objects) {
+  return std::views::filter(std::forward<Range>(objects), [](const auto&) {
+    runtime::yield_after_long_step();
+    return true;
+  });
+}
+
 // Collects the rows of one read of a relation. The constructor's arguments must outlive it.
 class RowBuilder {
  public:
@@ -48,14 +61,23 @@ class RowBuilder {
   };
 
   RowBuilder(std::span<const VirtualColumn> columns, const types::Row& defaults,
-             SessionContext& session, std::span<const types::Value> arguments)
-      : columns_(columns), defaults_(defaults), session_(session), arguments_(arguments) {}
+             SessionContext& session, std::span<const types::Value> arguments,
+             const RelationSelection& selection)
+      : columns_(columns),
+        defaults_(defaults),
+        session_(session),
+        arguments_(arguments),
+        selection_(selection) {}
+
+  // The relations whose rows the scan needs; see RelationDefinition::columns.
+  auto list_tables() const { return iterate_with_yields(selection_.list_tables()); }
+  auto list_sequences() const { return iterate_with_yields(selection_.list_sequences()); }
+  std::vector<const VirtualTable*> list_virtual_tables() const;
 
   // Empty unless the rows are the result of a function.
   std::span<const types::Value> get_arguments() const { return arguments_; }
 
   SessionContext& get_session() const { return session_; }
-  const VirtualTableRegistry::Tables& get_virtual_tables() const;
   // No row needs freezing, so this xid has the age 0. The age of xid 0 would raise alerts.
   uint32_t get_frozen_xid() const;
 
@@ -70,6 +92,7 @@ class RowBuilder {
   const types::Row& defaults_;
   SessionContext& session_;
   std::span<const types::Value> arguments_;
+  const RelationSelection& selection_;
   VirtualRows rows_;
 };
 
@@ -77,6 +100,8 @@ struct RelationDefinition {
   std::string_view name;
   Oid oid;  // kInvalidOid where PostgreSQL has no fixed one.
   // Separated by spaces, each as name:type or name:type=default. The implicit default is NULL.
+  // The prefix * marks a column with the name or OID of the relation of RowBuilder's lists that the
+  // row comes from, or of one of its indexes. The prefix ^ marks one with that relation's schema.
   std::string_view columns;
   // Null for a kind of object that Walshift does not have.
   void (*add_rows)(const catalog::Catalog&, RowBuilder&) = nullptr;
@@ -120,10 +145,8 @@ inline constexpr Oid kPublicationTableCatalogOid = 6106;
 inline constexpr Oid kHeapMethodOid = 2;
 inline constexpr Oid kBtreeMethodOid = 403;
 
-// A column's default and its NOT NULL constraint have no stored OID. `visitor` receives each table
-// and the OID that these have for its first column; those of the next columns follow it. They
-// are above any stored OID, and are valid only within `catalog`.
-void visit_column_oids(const catalog::Catalog& catalog,
+// `visitor` receives each of rows.list_tables() and the OID of its first column (see ColumnIndex).
+void visit_column_oids(const catalog::Catalog& catalog, const RowBuilder& rows,
                        const std::function<void(const catalog::Table&, Oid first_oid)>& visitor);
 
 // Returns the value of a column such as pg_class.relacl.

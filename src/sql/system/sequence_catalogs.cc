@@ -30,8 +30,8 @@ RowGenerator generate_sequence_data(const FunctionCall& call) {
                                    : types::Row(2)});
 }
 
-void add_sequence_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, sequence] : catalog.list_sequences()) {
+void add_sequence_rows(const Catalog&, RowBuilder& rows) {
+  for (const auto& [oid, sequence] : rows.list_sequences()) {
     rows.add_row({{"seqrelid", oid},
                   {"seqtypid", sequence->type_oid},
                   {"seqstart", sequence->start_value},
@@ -42,7 +42,7 @@ void add_sequence_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_sequence_view_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, sequence] : catalog.list_sequences()) {
+  for (const auto& [oid, sequence] : rows.list_sequences()) {
     rows.add_row({{"schemaname", catalog.find_schema(sequence->schema_oid)->name},
                   {"sequencename", sequence->name},
                   {"sequenceowner", get_owner_name(catalog, oid)},
@@ -61,11 +61,11 @@ void add_sequence_catalogs(VirtualTableRegistry& tables, FunctionRegistry& funct
   add_relations(
       tables, "pg_catalog",
       {{"pg_sequence", 2224,
-        "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
+        "*seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8 "
         "seqcache:int8=1 seqcycle:bool=f",
         add_sequence_rows},
        {"pg_sequences", kInvalidOid,
-        "schemaname:name sequencename:name sequenceowner:name data_type:regtype start_value:int8 "
+        "^schemaname:name *sequencename:name sequenceowner:name data_type:regtype start_value:int8 "
         "min_value:int8 max_value:int8 increment_by:int8 cycle:bool=f cache_size:int8=1 "
         "last_value:int8",
         add_sequence_view_rows}});

@@ -59,7 +59,8 @@ Value get_database_size(const FunctionCall& call) {
   }
   Authorizer(call.session).check_privilege(kDatabaseOid, privilege::kConnect);
   uint64_t size = 0;
-  for (const auto& [oid, table] : get_session_catalog(call.session).list_tables()) {
+  for (const auto& [oid, table] :
+       iterate_with_yields(get_session_catalog(call.session).list_tables())) {
     size += estimate_size({table.get()}, {true, true}, call.session);
   }
   return Cell(size).value;

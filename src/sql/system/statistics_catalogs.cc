@@ -60,7 +60,7 @@ void assign_distribution(const TableStatistics& table, const ColumnStatistics& c
 
 void add_stats_rows(const catalog::Catalog& catalog, RowBuilder& rows) {
   const Authorizer authorizer(rows.get_session());
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     const catalog::StatisticsPtr statistics = find_statistics(*table, rows.get_session());
     if (!statistics || !authorizer.has_privilege(oid, privilege::kSelect) ||
         !authorizer.has_privilege(table->schema_oid, privilege::kUsage)) {
@@ -83,7 +83,7 @@ void add_stats_rows(const catalog::Catalog& catalog, RowBuilder& rows) {
 void add_statistics_catalogs(VirtualTableRegistry& registry) {
   add_relations(registry, "pg_catalog",
                 {{"pg_stats", kInvalidOid,
-                  "schemaname:name tablename:name attname:name inherited:bool=f null_frac:float4 "
+                  "^schemaname:name *tablename:name attname:name inherited:bool=f null_frac:float4 "
                   "avg_width:int4 n_distinct:float4 most_common_vals:_text "
                   "most_common_freqs:_float4 histogram_bounds:_text correlation:float4 "
                   "most_common_elems:_text most_common_elem_freqs:_float4 "

@@ -20,7 +20,7 @@ std::vector<catalog::AttributeNumber> list_all_columns(const catalog::Index& ind
 }
 
 void add_namespace_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, schema] : catalog.get_schemas()) {
+  for (const auto& [oid, schema] : iterate_with_yields(catalog.get_schemas())) {
     rows.add_row({{"oid", oid},
                   {"nspname", schema->name},
                   {"nspowner", get_owner_oid(catalog, oid)},
@@ -38,10 +38,10 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"relkind", kind},
                   {"relnatts", column_count}});
   };
-  for (const auto& [key, table] : rows.get_virtual_tables()) {
-    add_class(table, catalog.find_schema(table.schema_name)->oid, 'v', table.columns.size());
+  for (const VirtualTable* table : rows.list_virtual_tables()) {
+    add_class(*table, catalog.find_schema(table->schema_name)->oid, 'v', table->columns.size());
   }
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     if (table->is_view()) {
       add_class(*table, table->schema_oid, 'v', table->columns.size());
       continue;
@@ -61,7 +61,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
       rows.update_last_row({{"relam", kBtreeMethodOid}, {"relfilenode", index->storage_id}});
     }
   }
-  for (const auto& [oid, sequence] : catalog.list_sequences()) {
+  for (const auto& [oid, sequence] : rows.list_sequences()) {
     add_class(*sequence, sequence->schema_oid, 'S', 0);
   }
 }
@@ -84,12 +84,12 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"attstorage", get_type_storage(type)},
                   {"attcollation", get_type_collation(type)}});
   };
-  for (const auto& [key, table] : rows.get_virtual_tables()) {
-    for (int number = 0; const VirtualColumn& column : table.columns) {
-      add_attribute(table.oid, ++number, column);
+  for (const VirtualTable* table : rows.list_virtual_tables()) {
+    for (int number = 0; const VirtualColumn& column : table->columns) {
+      add_attribute(table->oid, ++number, column);
     }
   }
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     types::Row missing_values(table->columns.size());
     types::decode_row(table->missing_values, missing_values);
     for (const catalog::Column& column : table->columns) {
@@ -133,7 +133,7 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
 
 void add_default_rows(const Catalog& catalog, RowBuilder& rows) {
   const DisplayOptions options = make_display_options(catalog, rows.get_session());
-  visit_column_oids(catalog, [&](const catalog::Table& table, Oid first_oid) {
+  visit_column_oids(catalog, rows, [&](const catalog::Table& table, Oid first_oid) {
     for (const catalog::Column& column : table.columns) {
       if (const auto text = find_visible_default(column, options.environment)) {
         rows.add_row({{"oid", first_oid + column.number - 1},
@@ -145,8 +145,8 @@ void add_default_rows(const Catalog& catalog, RowBuilder& rows) {
   });
 }
 
-void add_index_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+void add_index_rows(const Catalog&, RowBuilder& rows) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       const size_t column_count = index->columns.size();
       const Cell zeros(std::vector<int>(column_count), 0);
@@ -192,7 +192,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"conkey", constraint.columns},
                   {"connoinherit", type != 'c' && type != 'n'}});
   };
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       if (index->constraint_oid != kInvalidOid) {
         add_constraint(*table, index->constraint_oid, *index, index->is_primary_key() ? 'p' : 'u');
@@ -216,7 +216,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
       rows.update_last_row({{"convalidated", check.is_validated}});
     }
   }
-  visit_column_oids(catalog, [&](const catalog::Table& table, Oid first_oid) {
+  visit_column_oids(catalog, rows, [&](const catalog::Table& table, Oid first_oid) {
     for (const catalog::Column& column : table.columns) {
       if (column.is_not_null && !column.is_dropped) {
         // pg_dump omits exactly this name, so it is not truncated.
@@ -230,7 +230,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_view_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     if (table->is_view()) {
       const auto definition =
           display_view(*table, make_display_options(catalog, rows.get_session()));
@@ -244,7 +244,7 @@ void add_view_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     if (table->is_view()) {
       continue;
     }
@@ -257,7 +257,7 @@ void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 void add_index_view_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       rows.add_row(
           {{"schemaname", catalog.find_schema(table->schema_oid)->name},
@@ -271,7 +271,7 @@ void add_index_view_rows(const Catalog& catalog, RowBuilder& rows) {
 
 // Scans are counted by table, so the counters of an index are NULL.
 void add_index_activity_rows(const Catalog& catalog, RowBuilder& rows) {
-  for (const auto& [oid, table] : catalog.list_tables()) {
+  for (const auto& [oid, table] : rows.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       rows.add_row({{"relid", oid},
                     {"indexrelid", index->oid},
@@ -291,7 +291,7 @@ void add_table_catalogs(VirtualTableRegistry& registry) {
           {"pg_namespace", kNamespaceCatalogOid,
            "oid:oid nspname:name nspowner:oid=10 nspacl:_text", add_namespace_rows},
           {"pg_class", kClassCatalogOid,
-           "oid:oid relname:name relnamespace:oid reltype:oid=0 reloftype:oid=0 relowner:oid=10 "
+           "*oid:oid *relname:name ^relnamespace:oid reltype:oid=0 reloftype:oid=0 relowner:oid=10 "
            "relam:oid=0 relfilenode:oid=0 reltablespace:oid=0 relpages:int4=0 reltuples:float4=-1 "
            "reltoastrelid:oid=0 relhasindex:bool=f relisshared:bool=f relpersistence:char=p "
            "relkind:char relnatts:int2 relchecks:int2=0 relhasrules:bool=f relhastriggers:bool=f "
@@ -301,40 +301,41 @@ void add_table_catalogs(VirtualTableRegistry& registry) {
            "relfrozenxid:xid=0 relminmxid:xid=0",
            add_class_rows},
           {"pg_attribute", 1249,
-           "attrelid:oid attname:name atttypid:oid attlen:int2 attnum:int2 atttypmod:int4 "
+           "*attrelid:oid attname:name atttypid:oid attlen:int2 attnum:int2 atttypmod:int4 "
            "attndims:int2 attstorage:char attcompression:char= attnotnull:bool=f atthasdef:bool=f "
            "attidentity:char= attgenerated:char= attisdropped:bool=f attislocal:bool=t "
            "attinhcount:int2=0 attcollation:oid attstattarget:int2 attacl:_text attoptions:_text "
            "attfdwoptions:_text attalign:char atthasmissing:bool=f attmissingval:_text",
            add_attribute_rows},
-          {"pg_attrdef", kDefaultCatalogOid, "oid:oid adrelid:oid adnum:int2 adbin:pg_node_tree",
+          {"pg_attrdef", kDefaultCatalogOid, "oid:oid *adrelid:oid adnum:int2 adbin:pg_node_tree",
            add_default_rows},
           {"pg_index", 2610,
-           "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
+           "*indexrelid:oid *indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool "
            "indnullsnotdistinct:bool=f indisprimary:bool indisexclusion:bool=f indimmediate:bool=t "
            "indisclustered:bool=f indisvalid:bool=t indcheckxmin:bool=f indisready:bool=t "
            "indislive:bool=t indisreplident:bool indkey:int2vector indcollation:oidvector "
            "indclass:oidvector indoption:int2vector indexprs:pg_node_tree indpred:pg_node_tree",
            add_index_rows},
           {"pg_constraint", kConstraintCatalogOid,
-           "oid:oid conname:name connamespace:oid contype:char condeferrable:bool=f "
-           "condeferred:bool=f conenforced:bool=t convalidated:bool=t conrelid:oid contypid:oid=0 "
+           "oid:oid conname:name ^connamespace:oid contype:char condeferrable:bool=f "
+           "condeferred:bool=f conenforced:bool=t convalidated:bool=t *conrelid:oid contypid:oid=0 "
            "conindid:oid=0 conparentid:oid=0 confrelid:oid=0 confupdtype:char confdeltype:char "
            "confmatchtype:char conislocal:bool=t coninhcount:int2=0 connoinherit:bool "
            "conperiod:bool=f conkey:_int2 confkey:_int2",
            add_constraint_rows},
           {"pg_tables", kInvalidOid,
-           "schemaname:name tablename:name tableowner:name tablespace:name hasindexes:bool "
+           "^schemaname:name *tablename:name tableowner:name tablespace:name hasindexes:bool "
            "hasrules:bool=f hastriggers:bool=f rowsecurity:bool=f",
            add_table_view_rows},
-          {"pg_views", kInvalidOid, "schemaname:name viewname:name viewowner:name definition:text",
-           add_view_rows},
+          {"pg_views", kInvalidOid,
+           "^schemaname:name *viewname:name viewowner:name definition:text", add_view_rows},
           {"pg_stat_user_indexes", kInvalidOid,
-           "relid:oid indexrelid:oid schemaname:name relname:name indexrelname:name idx_scan:int8 "
+           "*relid:oid *indexrelid:oid ^schemaname:name *relname:name *indexrelname:name "
+           "idx_scan:int8 "
            "idx_tup_read:int8 idx_tup_fetch:int8",
            add_index_activity_rows},
           {"pg_indexes", kInvalidOid,
-           "schemaname:name tablename:name indexname:name tablespace:name indexdef:text",
+           "^schemaname:name *tablename:name *indexname:name tablespace:name indexdef:text",
            add_index_view_rows},
       });
 }
