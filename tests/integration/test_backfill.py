@@ -2,6 +2,7 @@
 
 import copy
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import psycopg2.errors
@@ -10,7 +11,8 @@ import pytest
 from harness.server import format_lsn
 from harness.system import wait_until
 from tests.integration.slot_support import (
-    SUCCESS, capture_sql_state, connect_with_scope, create_slot, hold_injection_point)
+    SUCCESS, capture_sql_state, connect_with_scope, create_slot, hold_injection_point,
+    open_cursor)
 from tests.integration.strict_consumer import BACKFILL_XID, FORMATS, StrictConsumer
 
 RESYNC = "SELECT walshift_resync_table('feed', %s)"
@@ -245,6 +247,41 @@ def test_resync_of_an_unpublished_table_sends_nothing(node):
     node.execute(RESYNC, ["notes"])
     assert consumer.poll(node) == 0
     assert get_progress(node) == ("done", 0)
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT walshift_resync_table('feed', 'items')",
+    "ALTER TABLE items ALTER amount TYPE bigint USING -amount", "TRUNCATE items"])
+@pytest.mark.parametrize("has_started", [False, True])
+def test_outdated_chunk_request_is_ignored(node, statement, has_started):
+    consumer = start_copy(node)
+    if not has_started:
+        node.execute(RESYNC, ["items"])
+        consumer.poll(node)
+    with ThreadPoolExecutor() as executor:
+        with hold_injection_point(node, "backfill_before_request") as wait_for_request:
+            poll = executor.submit(consumer.poll, node)
+            wait_for_request()
+            node.execute(statement)
+        poll.result()
+    consumer.drain(node)
+    consumer.check_tables(node, "items")
+
+
+@pytest.mark.parametrize("is_backfill_first", [False, True])
+def test_copying_stream_shares_no_output(node, is_backfill_first):
+    copying = start_copy(node, "test_decoding")
+    complete = StrictConsumer("complete").create_slot(node)
+    complete.drain(node)
+    for _ in range(3):
+        node.execute("UPDATE items SET amount = amount + 1 WHERE id IN (1, 99)")
+    create_slot(node, "idle")
+    with open_cursor(node) as cursor:
+        cursor.start_replication("idle")  # Output is shared only while there are two streams.
+        for consumer in [copying, complete] if is_backfill_first else [complete, copying]:
+            consumer.stream(node, lambda: any(event.row["amount"] == "4"
+                                              for event in consumer.list_events("U")))
+    assert (len(copying.list_events("U")), len(complete.list_events("U"))) == (3, 6)
 
 
 def test_copied_slot_has_the_chunks_of_its_source(node):
