@@ -322,6 +322,15 @@ def test_polls_with_limits_make_progress(node):
     assert get_progress(node) == ("done", 0)
 
 
+def test_one_poll_returns_many_small_tables(node):
+    node.execute("DELETE FROM items WHERE id > 1; CREATE SCHEMA small;" + ";".join(
+        f"CREATE TABLE small.t{index} AS TABLE items" for index in range(15)))
+    consumer = StrictConsumer("feed", "wal2json_2").create_slot(node)
+    consumer.poll(node)
+    node.execute("DROP SCHEMA small CASCADE")
+    assert len(consumer.list_events("I")) == 16
+
+
 def test_poll_that_is_rolled_back_repeats_its_chunks(node):
     consumer = start_copy(node, "test_decoding")
     with node.connect(autocommit=False) as connection:

@@ -2,7 +2,8 @@
 
 #include <absl/strings/str_join.h>
 
-#include "common/arithmetic.h"
+#include <numeric>
+
 #include "common/injection.h"
 #include "decoding/backfill_rows.h"
 #include "transaction/database.h"
@@ -24,8 +25,10 @@ constexpr size_t kInjectedChunkRowCount = 8;
 constexpr size_t kSpareLsnCount = 1024;
 constexpr size_t kLastChunkSpareLsnCount = size_t{64} << 10;
 
-// This many unread requests hide the time that a record needs to commit.
-constexpr uint64_t kPipelineDepth = 3;
+// This many unread chunks hide the time that a record needs to commit. That of a small table
+// counts as a fraction, because each poll costs time for all remaining tables.
+constexpr double kPipelineDepth = 3;
+constexpr double kMinFillRatio = 1.0 / 64;
 
 // Behind a backlog, a request is read late. This much new WAL therefore permits another one.
 constexpr Lsn kWalSizePerRequest = 4 << 20;
@@ -66,42 +69,42 @@ bool BackfillRequester::submit_requests(Lsn tracked_lsn) {
   }
   bool has_submitted = false;
   while (tracked_lsn >= *earlier_request_lsn_ && is_request_due()) {
-    std::optional<slot::BackfillRequest> request = plan_request();
+    std::optional<Request> request = plan_request();
     if (!request) {
       break;
     }
     runtime::pause_at_injection_point("backfill_before_request");
-    acquisition_.request_backfill(*std::move(request));
-    ++expected_request_count_;
+    acquisition_.request_backfill(std::move(request->contents));
+    unread_fill_ratios_.push_back(std::max(request->fill_ratio, kMinFillRatio));
     submission_lsn_ = database_.get_applied_watermark().get_lsn();
     has_submitted = true;
   }
   return has_submitted;
 }
 
-uint64_t BackfillRequester::get_unread_count() const {
-  return subtract_saturating(expected_request_count_, tracker_.get_request_count());
-}
-
 bool BackfillRequester::is_request_due() {
-  if (get_unread_count() == 0) {
-    expected_request_count_ = tracker_.get_request_count();
-    expected_ignored_count_ = tracker_.get_ignored_request_count();
+  for (; request_count_ < tracker_.get_request_count() && !unread_fill_ratios_.empty();
+       ++request_count_) {
+    unread_fill_ratios_.pop_front();
+  }
+  if (unread_fill_ratios_.empty()) {
+    request_count_ = tracker_.get_request_count();
+    ignored_request_count_ = tracker_.get_ignored_request_count();
     table_oid_ = kInvalidOid;
     end_key_.clear();
     return true;
   }
   // The successors of an ignored request would be ignored too.
   return tracker_.get_state().mode != BackfillMode::kWaiting &&
-         tracker_.get_ignored_request_count() == expected_ignored_count_ &&
-         (get_unread_count() < kPipelineDepth ||
+         tracker_.get_ignored_request_count() == ignored_request_count_ &&
+         (std::reduce(unread_fill_ratios_.begin(), unread_fill_ratios_.end()) < kPipelineDepth ||
           database_.get_applied_watermark().get_lsn() >= submission_lsn_ + kWalSizePerRequest);
 }
 
-std::optional<slot::BackfillRequest> BackfillRequester::plan_request() {
+std::optional<BackfillRequester::Request> BackfillRequester::plan_request() {
   const slot::BackfillState& state = tracker_.get_state();
   if (state.mode == BackfillMode::kWaiting) {
-    return slot::BackfillRequest{.action = BackfillAction::kStart, .selection = selection_};
+    return Request{{.action = BackfillAction::kStart, .selection = selection_}};
   }
   const transaction::SnapshotPtr snapshot = database_.get_snapshot();
   for (auto entry = state.tables.lower_bound(end_key_.empty() ? table_oid_ + 1 : table_oid_);
@@ -118,30 +121,32 @@ std::optional<slot::BackfillRequest> BackfillRequester::plan_request() {
                                 .table_oid = oid,
                                 .storage_id = table->storage_id,
                                 .first_key = first_key};
+    double fill_ratio = 0;
     // On an ordinary slot, a resync also covers tables for which the stream sends nothing.
     if (decoding::TableSelection(selection_, *snapshot->catalog).contains(*table)) {
-      limit_chunk(chunk, *snapshot, *table);
+      fill_ratio = limit_chunk(chunk, *snapshot, *table);
     } else if (state.mode == BackfillMode::kAutomatic) {
       continue;
     }
     table_oid_ = oid;
     end_key_ = chunk.end_key;
-    return chunk;
+    return Request{std::move(chunk), fill_ratio};
   }
   return std::nullopt;
 }
 
-// Sets the end_key and the padding of `chunk`.
-void BackfillRequester::limit_chunk(slot::BackfillRequest& chunk,
-                                    const transaction::Snapshot& snapshot,
-                                    const catalog::Table& table) {
+// Sets the end_key and the padding of `chunk`, and returns its fill ratio.
+double BackfillRequester::limit_chunk(slot::BackfillRequest& chunk,
+                                      const transaction::Snapshot& snapshot,
+                                      const catalog::Table& table) {
   const size_t max_row_count =
       injection::is_held("backfill_small_chunks") ? kInjectedChunkRowCount : kMaxChunkRowCount;
   const auto rows = transaction::create_iterator(database_.get_store(), snapshot,
                                                  decoding::make_chunk_range(chunk),
                                                  storage::Direction::kForward, &fill_counter_);
   size_t row_count = 0;
-  for (size_t size = 0; rows->is_valid() && row_count < max_row_count && size < kMaxChunkSize;
+  size_t size = 0;
+  for (; rows->is_valid() && row_count < max_row_count && size < kMaxChunkSize;
        rows->advance(), ++row_count) {
     size += measure_row(table, rows->get_value().bytes);
     runtime::yield_if_due();
@@ -151,6 +156,8 @@ void BackfillRequester::limit_chunk(slot::BackfillRequest& chunk,
   }
   const bool is_last_of_many = chunk.end_key.empty() && !chunk.first_key.empty();
   chunk.padding.resize(row_count + (is_last_of_many ? kLastChunkSpareLsnCount : kSpareLsnCount));
+  return std::min(1.0, std::max(static_cast<double>(row_count) / static_cast<double>(max_row_count),
+                                static_cast<double>(size) / kMaxChunkSize));
 }
 
 }  // namespace walshift::server

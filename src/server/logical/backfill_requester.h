@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "decoding/backfill_tracker.h"
 #include "decoding/table_selection.h"
 #include "node/slot_service.h"
@@ -29,11 +31,15 @@ class BackfillRequester {
   void check_selection() const;
 
  private:
+  struct Request {
+    slot::BackfillRequest contents;
+    double fill_ratio = 0;  // 1 for a full chunk.
+  };
+
   bool is_request_due();
-  std::optional<slot::BackfillRequest> plan_request();
-  void limit_chunk(slot::BackfillRequest& chunk, const transaction::Snapshot& snapshot,
-                   const catalog::Table& table);
-  uint64_t get_unread_count() const;
+  std::optional<Request> plan_request();
+  double limit_chunk(slot::BackfillRequest& chunk, const transaction::Snapshot& snapshot,
+                     const catalog::Table& table);
 
   const transaction::Database& database_;
   node::SlotService::Acquisition& acquisition_;
@@ -42,9 +48,10 @@ class BackfillRequester {
   storage::CacheFillCounter fill_counter_ = 0;
 
   std::optional<Lsn> earlier_request_lsn_;  // The end of the last one that others have submitted.
-  // The tracker's counts once it has read all submitted requests, if none of them is ignored.
-  uint64_t expected_request_count_ = 0;
-  uint64_t expected_ignored_count_ = 0;
+  std::deque<double> unread_fill_ratios_;   // Of the submitted requests that the tracker lacks.
+  // The tracker's counts before the first of those.
+  uint64_t request_count_ = 0;
+  uint64_t ignored_request_count_ = 0;
   Lsn submission_lsn_ = kInvalidLsn;  // The applied LSN at the last submission.
 
   // Where the submitted requests end. An empty key is the end of the table.
