@@ -50,7 +50,34 @@ against 540 random trials:
 
 No model outside the project's own code, such as Spin, was built.
 
-MEASUREMENTS
+With the fixes below, 1,500 trials with zones and changes of membership and 6,000 with early demotions passed.
+
+## Measurements
+
+Testing build, four nodes as network namespaces on one 32-core machine at a load average of 70 to 140. That load
+inflates every figure, and none comes from separate machines.
+
+| Case | Result |
+|---|---|
+| `tests.fault zone-loss` at 1,000 orders/s: the primary's zone is isolated and destroyed, nine times | Write gaps of 1.16 to 1.52 s, and no violation |
+| The same for another zone, nine times | 11 to 163 ms |
+| `random --zones` with faults of up to 20 s, and `random --extended` with up to 25 s, 25 faults each | No violation |
+| One node down for 12 s, then a reboot of the primary | A failover; no commit or slot lost |
+| Two nodes down for 12 s, then a link failure of 3 s | No writes for 3.5 s |
+| The last two with the nodes down for only 2 and 3 s, without zones | Writes stop, as before |
+
+With a round trip of 1.5 ms between zones, added by a forwarder in Python, and clients in the primary's zone, three
+runs each:
+
+| Latency of an insert, ms | Without zones | With zones |
+|---|---|---|
+| Median at 400/s, alternating | 2.1; 3.0; 4.8 | 4.6; 6.7; 6.1 |
+| 10th percentile | 1.6; 2.0; 2.6 | 3.5; 4.0; 4.0 |
+| Maximum at 1,000/s, idle phase | 24; 30; 31 | |
+| The same, while four `alter-node` assign the zones | | 25; 36; 34 |
+| The same, while one of the two remote voters is stopped for 2 s (worse of the two) | | 52; 51; 39 |
+
+Zones thus cost about one round trip between them: without zones, the primary's neighbor completed each quorum.
 
 ## Faults that now stop writes
 
@@ -76,7 +103,7 @@ which the primary fails or loses contact while one or two nodes have long been d
 - The first primary logs the membership at the cluster version, which stays 1 if a member disconnects during the
   first election. That would have dropped the zones silently, so a membership now states the version that it needs.
 - Two ways left a voter without a zone demoted for good: labelling the others meanwhile, and restoring another
-  voter first. They failed 7 of 7,200 trials, and led to the one rule about demoted voters above.
+  voter first. They failed 2 of 1,200 and 5 of 6,000 trials, and led to the one rule about demoted voters above.
 - One trial in 6,000 hung after a reboot of all nodes. A node that was being removed had the newest log, and waited
   for the log end of a voter whose uncommitted record had already removed it. Such a voter now still sends to it.
 - Found by reading: a rebooted node waited for the voters of the newest membership that it heard of, but two
