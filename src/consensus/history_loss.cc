@@ -46,6 +46,10 @@ void Consensus::continue_forced_start(TimePoint now) {
   become_forced_primary(now);
   if (membership_.has_non_voter(configuration_.node_id)) {
     append_membership(membership_.make_only_voter(configuration_.node_id), now);
+  } else if (const Membership next = membership_.restore_demoted_voters();
+             next.members != membership_.members) {
+    // A demoted node can be the only other survivor, and its restoration would need the lost ones.
+    append_membership(next, now);
   }
 }
 

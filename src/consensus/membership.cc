@@ -106,6 +106,12 @@ bool Membership::is_joint() const {
   });
 }
 
+bool Membership::are_in_same_zone(NodeId id, NodeId other_id) const {
+  const Member* member = find_member(id);
+  const Member* other = find_member(other_id);
+  return member != nullptr && other != nullptr && member->zone == other->zone;
+}
+
 FormatVersion Membership::get_required_version() const {
   const auto needs_version_4 = [](const Member& member) {
     return !member.zone.empty() || member.priority != kDefaultPriority ||
@@ -200,6 +206,17 @@ Membership Membership::make_only_voter(NodeId id) const {
   }
   get_mutable_member(next, id).state = VotingState::kVoter;
   get_mutable_member(next, id).upstream = kNoNode;
+  return next;
+}
+
+Membership Membership::restore_demoted_voters() const {
+  using enum VotingState;
+  Membership next = make_next_version(*this);
+  for (Member& member : next.members) {
+    if (member.state == kDemoting || member.state == kDemoted || member.state == kJoining) {
+      member.state = kVoter;
+    }
+  }
   return next;
 }
 

@@ -97,6 +97,7 @@ struct Membership {
   bool has_non_voter(NodeId id) const;
   bool has_removed(NodeId id) const { return std::ranges::count(removed_ids, id) > 0; }
   bool is_joint() const;
+  bool are_in_same_zone(NodeId id, NodeId other_id) const;
 
   // Returns the oldest version whose records can hold this membership.
   FormatVersion get_required_version() const;
@@ -115,6 +116,8 @@ struct Membership {
   Membership finish_change() const;
   // The other members, apart from non-voters, become learners. Only a forced primary may do that.
   Membership make_only_voter(NodeId id) const;
+  // Without the joint step, so the same applies. Also ends a demotion or a promotion.
+  Membership restore_demoted_voters() const;
 };
 
 // Returns `text` in lower case, so that two spellings of one zone do not count as two zones. Throws

@@ -56,7 +56,7 @@ void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoi
       membership_.version > announced_membership_.version ? membership_ : announced_membership_;
   send_message(sender.id, ProbeReply{probe.sent_at, state_.term, state_.is_recovering,
                                      sender.highest_durable_lsn, is_forced_primary_, membership,
-                                     sender.epoch_report});
+                                     sender.epoch_report, !witness_.is_complete});
 }
 
 // Committed WAL is never truncated, so a shorter log means an older disk. A node that has caught
@@ -109,10 +109,15 @@ void Consensus::process_message(MemberState& sender, const ProbeReply& reply, Ti
     forced_term_ = std::max(forced_term_.value_or(0), reply.term);
   }
   sender.has_reported_term_zero |= reply.term == 0;
+  // The disks of a zone can become older together (I10), and then both lack the latest term.
+  const bool may_have_lost_term =
+      reply.is_recovering ||
+      (reply.has_unverified_disk && spans_zones(announced_membership_) &&
+       announced_membership_.are_in_same_zone(sender.id, configuration_.node_id));
   // A forgotten vote can be counted for one election timeout (count_votes). After that, the term
   // of any election that it helped to win is known to the other voters of that election.
   sender.has_confirmed_term |=
-      !reply.is_recovering && reply.probe_sent_at >= started_at_ + configuration_.election_timeout;
+      !may_have_lost_term && reply.probe_sent_at >= started_at_ + configuration_.election_timeout;
   try_become_voter(now);
 }
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "common/history_epoch.h"
 #include "tests/unit/consensus/simulated_cluster.h"
 
 namespace walshift::consensus {
@@ -148,6 +149,29 @@ TEST_F(DemotionTest, RebootedNodeWaitsForTheVotersOfEachDivergentRestoration) {
   EXPECT_EQ(consensus.get_term(), term);
   answer_as_voter(5, 5);
   EXPECT_EQ(cluster->get_node(3).disk.state.voted_for, 1);
+}
+
+// Nodes 2 and 3 never return, and a restoration by the joint protocol would need one of them.
+TEST_F(DemotionTest, ForcedPrimaryCommitsWithADemotedNode) {
+  for (const char* zones : {"----", "aabc"}) {
+    for (const NodeId forced_id : {1, 4}) {
+      start_cluster(zones);
+      power_off_nodes({4});
+      ASSERT_TRUE(run_until_voters("123", 10s));
+      cluster->get_node(4).disk = cluster->get_node(1).disk;
+      power_off_nodes({1, 2, 3});
+      cluster->replace_disk(forced_id == 1 ? 4 : 1, {});
+      cluster->allows_history_loss = true;
+      cluster->get_node(forced_id).disk.state = {
+          .term = get_next_epoch_term(1), .is_recovering = false, .is_primary_forced = true};
+      cluster->start_node(1);
+      cluster->start_node(4);
+      const auto has_committed = [&] {
+        return cluster->get_node(forced_id).consensus->can_change_membership(cluster->get_time());
+      };
+      EXPECT_TRUE(cluster->run_until(has_committed, 3s)) << cluster->describe_nodes();
+    }
+  }
 }
 
 TEST_F(DemotionTest, NeedsClusterVersion4) {

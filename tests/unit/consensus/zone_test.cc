@@ -90,6 +90,30 @@ TEST_F(ZoneTest, EmptyDiskDoesNotLearnTheTermFromOneZone) {
   EXPECT_EQ(cluster->get_node(1).open_term, 1);
 }
 
+// Only node 4 and the lost disks have the commits of the last term, which node 3 has not heard of.
+TEST_F(ZoneTest, OlderDisksOfOneZoneDoNotLearnTheTermFromEachOther) {
+  start_cluster("aabc");
+  get_consensus(3).request_leadership();
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->find_primary() == 3; }, 1s));
+  cluster->run_for(1s);
+  cluster->isolate_node(3);
+  cluster->run_for(100ms);
+  const std::array older_disks{cluster->get_node(1).disk, cluster->get_node(2).disk};
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->find_primary() != 3; }, 2s));
+  ASSERT_TRUE(cluster->run_until_commit(200ms));
+  cluster->blocked_links.clear();
+  cluster->isolate_node(4);
+  for (const NodeId id : {1, 2}) {
+    cluster->power_off_node(id);
+    cluster->replace_disk(id, older_disks[id - 1]);
+    cluster->start_node(id);
+  }
+  EXPECT_FALSE(cluster->run_until([&] { return get_consensus(1).is_voter(); }, 5s));
+  cluster->run_for(1s);
+  cluster->blocked_links.clear();
+  EXPECT_TRUE(cluster->run_until_commit(5s));
+}
+
 // The simulator configures node 4 to cascade from node 2.
 TEST_F(ZoneTest, TwoVotersOutsideThePrimarysZoneStreamDirectly) {
   for (const auto& [zones, expected_id] :
