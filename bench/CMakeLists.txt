@@ -1,5 +1,5 @@
 add_executable(ceiling_server ceiling_server.cc)
-target_link_libraries(ceiling_server PRIVATE protocol)
+target_link_libraries(ceiling_server PRIVATE gateway)
 target_precompile_headers(ceiling_server REUSE_FROM common)
 
 add_executable(load_generator clients/load_generator.cc clients/scripts.cc clients/session.cc)

@@ -17,10 +17,11 @@ PEAK_SECONDS = 3
 
 
 @contextlib.contextmanager
-def start_ceiling_server(walshift_binary: Path, address: str = "127.0.0.1:0") -> Iterator[Server]:
+def start_ceiling_server(walshift_binary: Path, address: str = "127.0.0.1:0",
+                         certificate_directory: Path | None = None) -> Iterator[Server]:
     """Runs the ceiling_server that was built with `walshift_binary`."""
-    with subprocess.Popen([walshift_binary.resolve().with_name("ceiling_server"), address],
-                          stdout=subprocess.PIPE) as process:
+    with subprocess.Popen([walshift_binary.resolve().with_name("ceiling_server"), address,
+                           certificate_directory or ""], stdout=subprocess.PIPE) as process:
         try:
             assert process.stdout
             yield Server("ceiling", f"host={address.rpartition(':')[0]} "

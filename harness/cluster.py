@@ -63,6 +63,10 @@ class Node(Server):
             client.request("GET", target, headers=make_token_headers(self.token_path))
             return client.getresponse().read().decode()
 
+    def find_certificate_directory(self) -> Path | None:
+        directory = self.directory.parent / "certificates"
+        return directory if directory.exists() else None
+
     def get_wal_level(self) -> str:
         return str(self.fetch_value("SHOW effective_wal_level"))
 

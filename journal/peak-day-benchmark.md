@@ -28,9 +28,9 @@ consumer had connected, which made a p99 of 245 ms where later phases had 7-21 m
 and the parser checks that a transaction is whole. Checkouts and imports are streamed, but only their final tables
 are checked.
 
-**The limit.** `ceiling_server` does not speak the gateways' protocol, and the direct packets of 60,000 baskets/s
-would saturate one VM's tunnel. Each client machine therefore measures against a `ceiling_server` on another host.
-The limit lacks the gateway's hop, and is somewhat too strict.
+**The limit.** At first `ceiling_server` did not speak the gateways' protocol, so each client machine measured directly
+against one on another host. The packets saturated the VMs all the same (`runs-0.4.0-peak-day.md`). It now accepts links,
+so the limit has the same path as the run.
 
 **Logins.** 2,000 key derivations at once would take the client machines' cores from the load generator, so they run
 with `SCHED_IDLE`. On a saturated machine they then took 8 s and delayed the switchover; they now overlap later

@@ -5,3 +5,188 @@
 Where does the time go at 60,000 transactions/s of the reserved basket mix, in three zones, and which phase of the
 peak day misses its bound first? On one machine the clients, gateways and four nodes compete for the cores, and there
 is no round trip. The smallest setup that answers it is the reference one: four 8-core nodes and three client machines.
+
+## Run
+
+One run of 0433ab7, which has workload classes and no admission by replay cost: seven 8-core VMs, zones a, a, b and c,
+TLS, 1,000,000 cached parcels, and `--phase-seconds 10`. The checker found no violation in 8,648,861 commits and
+4,671,723 streamed transactions, and the ten consumers agreed.
+
+**The rate was not held.** The phases without a side load committed 53,000-61,000/s, and the import phase 30,000/s.
+A backlog of 19 s existed before the first side load and reached 50 s. The clients' percentiles measure that
+backlog, so they cannot say which phase misses its bound first. The tables of the server's time still hold.
+
+| Clients | limit | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+|---|---|---|---|---|---|---|---|---|---|---|
+| commits/s | 59,794 | 52,857 | 55,395 | 61,419 | 54,198 | 30,082 | 47,808 | 58,608 | 46,597 | 41,996 |
+| p50, ms | 17.1 | 28.6 | 1,565 | 1,295 | 500 | 6,521 | 8,611 | 11,366 | 15,056 | 13,163 |
+| p99, ms | 544 | 18,827 | 23,691 | 31,702 | 31,991 | 37,664 | 50,294 | 47,570 | 42,137 | 36,894 |
+| p99.9, ms | 602 | 19,113 | 23,796 | 31,805 | 32,067 | 39,477 | 50,415 | 47,805 | 42,361 | 37,089 |
+| maximum, ms | 624 | 19,227 | 23,860 | 31,863 | 32,113 | 39,880 | 50,497 | 47,865 | 42,422 | 37,154 |
+| order p50, ms | 45 | 43.8 | 1,621 | 1,320 | 556 | 6,570 | 8,647 | 11,404 | 15,108 | 13,177 |
+| order p99, ms | 588 | 18,892 | 23,728 | 31,738 | 32,028 | 37,891 | 50,344 | 47,597 | 42,145 | 36,916 |
+| scan p50, ms | 8.68 | 12.2 | 1,542 | 1,282 | 485 | 6,500 | 8,591 | 11,359 | 15,046 | 13,155 |
+| scan p99, ms | 499 | 18,807 | 23,660 | 31,681 | 31,966 | 37,528 | 50,270 | 47,560 | 42,131 | 36,885 |
+| round trip and sync, ms | 2.65 |  |  |  |  |  |  |  |  |  |
+| errors |  | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| mode switches |  |  | 26 |  |  |  |  |  |  |  |
+| consumers' p50 lag, ms |  |  |  | 24.7 | 17.3 | 44.2 | 15.8 | 21.3 | 37.2 | 17.8 |
+| consumers' p99 lag, ms |  |  |  | 7,434 | 11,671 | 16,362 | 16,702 | 19,994 | 21,379 | 19,436 |
+| finished copies |  |  |  |  | 1 |  |  |  |  |  |
+| imported rows |  |  |  |  |  | 546,000 |  |  |  |  |
+| imported rows/s |  |  |  |  |  | 54,772 |  |  |  |  |
+| finished reports |  |  |  |  |  |  | 0 |  |  |  |
+| finished index builds |  |  |  |  |  |  |  | 0 |  |  |
+| index build, s |  |  |  |  |  |  |  | 9.96 |  |  |
+| logins, s |  |  |  |  |  |  |  |  | 3.07 |  |
+| switchover, s |  |  |  |  |  |  |  |  |  | 3.79 |
+
+| Mean latency, ms | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+|---|---|---|---|---|---|---|---|---|---|
+| fastest 90%: waiting for a session | 4,659 | 5,956 | 7,092 | 8,275 | 12,278 | 17,671 | 18,228 | 18,639 | 16,484 |
+| fastest 90%: earlier statements | 10.3 | 18.9 | 16.4 | 17.5 | 21 | 27.7 | 17.2 | 16.5 | 12 |
+| fastest 90%: committing statement | 13.2 | 22.5 | 23 | 24.7 | 38.1 | 27.6 | 24.6 | 20.6 | 13.8 |
+| slowest 1%: waiting for a session | 18,884 | 23,691 | 31,702 | 31,967 | 38,378 | 50,297 | 47,674 | 42,232 | 36,975 |
+| slowest 1%: earlier statements | 40.1 | 31.9 | 28.5 | 35 | 130 | 36.9 | 8.68 | 7.83 | 10.4 |
+| slowest 1%: committing statement | 30.8 | 20.5 | 21.4 | 23.2 | 79.3 | 16.7 | 9.31 | 8.91 | 12.7 |
+
+| Primary's sessions, us per commit | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+|---|---|---|---|---|---|---|---|---|---|
+| transaction/CPU/Cpu | 88.4 | 106 | 91.3 | 140 | 193 | 133 | 101 | 114 | 134 |
+| transaction/Client/ClientRead | 13,206 | 15,345 | 13,937 | 14,766 | 18,903 | 19,185 | 14,399 | 16,679 | 20,611 |
+| transaction/IO/WalSync | 1,249 | 2,832 | 2,435 | 3,841 | 4,516 | 2,334 | 2,169 | 3,820 | 2,409 |
+| transaction/IPC/CommitDependency | 31.6 | 82.9 | 88 | 99.7 | 363 | 106 | 100 | 180 | 80 |
+| transaction/IPC/SyncRep | 2,067 | 2,884 | 2,749 | 3,644 | 9,488 | 2,266 | 4,783 | 10,069 | 2,977 |
+| transaction/IPC/WalApply | 1,107 | 3,987 | 3,211 | 3,884 | 27,629 | 5,588 | 3,943 | 3,884 | 2,644 |
+| transaction/Lock/tuple | 7.35 | 55.1 | 4.89 | 70.4 | 62.5 | 119 | 96.2 | 17.7 | 64.7 |
+| transaction/Scheduler/CpuQueue | 2,870 | 7,292 | 5,032 | 7,502 | 8,587 | 10,173 | 5,472 | 6,806 | 8,305 |
+| stream/CPU/Cpu | 0 | 0.669 | 0 | 0 | 0 | 0 | 0 | 0 | 2.72 |
+| stream/Client/WalSenderWaitForWal | 0 | 1.62 | 0 | 0 | 0 | 0 | 0 | 0 | 13.1 |
+| background/CPU/Cpu | 0 | 0 | 0 | 0 | 18.7 | 10.6 | 8.57 | 0 | 5.04 |
+| background/IO/WalSync | 0 | 0 | 0 | 0 | 1.25 | 0 | 1.81 | 0 | 0 |
+| background/IPC/SyncRep | 0 | 0 | 0 | 0 | 1.14 | 0 | 4.43 | 1.11 | 0 |
+| background/IPC/WalApply | 0 | 0 | 0 | 0 | 1.14 | 0 | 1.13 | 0 | 0 |
+| background/Scheduler/CpuQueue | 0 | 0 | 0 | 0 | 15.7 | 0 | 0.666 | 0 | 0.791 |
+| transaction/Scheduler/Admission | 0 | 0 | 0 | 0 | 9.69 | 0 | 0 | 0 | 0 |
+| background/IO/IoPool | 0 | 0 | 0 | 0 | 0 | 9.4 | 0 | 0 | 0.053 |
+| transaction/Timeout/PgSleep | 0 | 0 | 0 | 0 | 0 | 0 | 1.63 | 0 | 0 |
+| background/Client/ClientWrite | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 43.3 |
+| stream/Scheduler/CpuQueue | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0.528 |
+
+| Mean commit in the primary, ms | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+|---|---|---|---|---|---|---|---|---|---|
+| fastest 90%: append | 0.021 | 0.042 | 0.034 | 0.051 | 0.063 | 0.063 | 0.044 | 0.047 | 0.046 |
+| fastest 90%: local_sync | 1.37 | 3.13 | 2.07 | 2.71 | 4.93 | 2.63 | 2.34 | 3.98 | 3.35 |
+| fastest 90%: quorum | 2.04 | 2.95 | 3.33 | 3.23 | 5.52 | 3.2 | 4.54 | 7.42 | 3.23 |
+| fastest 90%: apply | 1.11 | 2.91 | 2.42 | 2.85 | 29.4 | 3.52 | 3.36 | 4.38 | 3.16 |
+| fastest 90%: wakeup | 0.568 | 1.87 | 1.44 | 1.85 | 2.94 | 2.68 | 1.73 | 1.82 | 2.15 |
+| slowest 1%: append | 0.14 | 0.177 | 0.197 | 0.168 | 1.29 | 0.183 | 0.112 | 0.031 | 0.191 |
+| slowest 1%: local_sync | 3.13 | 6.33 | 2.75 | 5.88 | 6.18 | 3.54 | 2.97 | 2.4 | 8.74 |
+| slowest 1%: quorum | 4.25 | 5.24 | 7.68 | 5.74 | 7.89 | 7.96 | 13 | 57.7 | 5.12 |
+| slowest 1%: apply | 6.68 | 10.1 | 11.2 | 9.49 | 97.8 | 27.5 | 6.65 | 4.32 | 8.73 |
+| slowest 1%: wakeup | 1.48 | 3.01 | 1.62 | 2.85 | 1.12 | 2.35 | 1.73 | 0.817 | 3.66 |
+
+| Primary's threads, cores | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+|---|---|---|---|---|---|---|---|---|---|
+| all | 3.97 | 4.29 | 4.42 | 4.42 | 4.69 | 4.88 | 4.67 | 3.9 | 3.84 |
+| all, us per commit | 75.1 | 77.5 | 71.9 | 81.5 | 156 | 102 | 79.7 | 83.6 | 91.4 |
+| io | 0.025 | 0.015 | 0.001 | 0.001 | 0.001 | 0.64 | 0.006 | 0.001 | 0.118 |
+| replay | 0.298 | 0.306 | 0.313 | 0.283 | 0.62 | 0.252 | 0.316 | 0.249 | 0.236 |
+| replication | 0.162 | 0.17 | 0.21 | 0.197 | 0.183 | 0.184 | 0.206 | 0.182 | 0.169 |
+| rocksdb:high | 0.1 | 0.063 | 0.077 | 0.092 | 0.26 | 0.068 | 0.097 | 0.082 | 0.015 |
+| rocksdb:low | 0.035 | 0.115 | 0.086 | 0.303 | 0.271 | 0.407 | 0.36 | 0.279 | 0 |
+| session | 3.18 | 3.48 | 3.58 | 3.29 | 3.22 | 3.19 | 3.54 | 2.99 | 2.95 |
+| statistics | 0.021 | 0.02 | 0 | 0 | 0 | 0 | 0 | 0 | 0.196 |
+| wal-flush | 0.126 | 0.095 | 0.119 | 0.111 | 0.105 | 0.106 | 0.119 | 0.08 | 0.079 |
+| replay, waiting for a core | 0.177 | 0.205 | 0.198 | 0.246 | 0.22 | 0.294 | 0.213 | 0.172 | 0.191 |
+| replication, waiting for a core | 0.266 | 0.313 | 0.336 | 0.354 | 0.39 | 0.432 | 0.366 | 0.321 | 0.334 |
+| rocksdb:high, waiting for a core | 0.022 | 0.014 | 0.023 | 0.024 | 0.094 | 0.031 | 0.02 | 0.017 | 0.003 |
+| session, waiting for a core | 2.36 | 2.77 | 2.85 | 3.04 | 2.97 | 3.31 | 2.89 | 2.61 | 2.6 |
+| wal-flush, waiting for a core | 0.192 | 0.175 | 0.181 | 0.177 | 0.17 | 0.2 | 0.202 | 0.164 | 0.155 |
+| rocksdb:low, waiting for a core | 0.007 | 0.04 | 0.017 | 0.11 | 0.085 | 0.12 | 0.067 | 0.066 | 0 |
+| io, waiting for a core | 0.009 | 0.019 | 0.001 | 0.002 | 0.002 | 0.475 | 0.005 | 0.002 | 0.19 |
+| statistics, waiting for a core | 0.011 | 0.016 | 0 | 0 | 0 | 0 | 0 | 0 | 0.128 |
+
+| Primary's machine | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+|---|---|---|---|---|---|---|---|---|---|
+| user cores | 3.44 | 3.76 | 3.86 | 3.8 | 3.94 | 4.15 | 4.04 | 3.33 | 3.28 |
+| system cores | 1.39 | 1.2 | 1.27 | 1.28 | 1.25 | 1.34 | 1.22 | 1.15 | 1.16 |
+| interrupt cores | 0.217 | 0.23 | 0.236 | 0.223 | 0.26 | 0.216 | 0.215 | 0.218 | 0.243 |
+| idle cores | 2.22 | 1.49 | 1.77 | 1.52 | 1.18 | 1.39 | 1.81 | 1.54 | 1.82 |
+| I/O wait cores | 0.335 | 0.249 | 0.304 | 0.257 | 0.187 | 0.222 | 0.281 | 0.224 | 0.225 |
+| stolen cores | 0.223 | 0.825 | 0.261 | 0.657 | 1 | 0.448 | 0.09 | 1.32 | 1.09 |
+| received MB/s | 13 | 12.9 | 14.5 | 12.7 | 7.4 | 11.2 | 13.6 | 10.9 | 10.7 |
+| disk MB/s | 35.6 | 44.6 | 64.7 | 75.8 | 99.3 | 66.1 | 95.1 | 57.4 | 43.7 |
+| disk reads/s | 25.4 | 0.767 | 19.8 | 24.3 | 11.4 | 0 | 0 | 7.1 | 14.7 |
+| disk writes/s | 3,592 | 2,325 | 3,246 | 2,758 | 1,832 | 2,862 | 3,342 | 2,066 | 2,037 |
+
+| Machines, whole run | client 0 | client 1 | client 2 | host 1 | host 2 | host 3 | host 4 |
+|---|---|---|---|---|---|---|---|
+| user cores | 0.786 | 0.763 | 0.794 | 3.58 | 1.12 | 0.903 | 0.846 |
+| system cores | 1.34 | 1.11 | 1.31 | 1.2 | 0.771 | 0.693 | 0.609 |
+| interrupt cores | 0.643 | 0.565 | 0.669 | 0.22 | 0.158 | 0.134 | 0.118 |
+| idle cores | 3.85 | 5.04 | 4.58 | 1.85 | 4.5 | 5.25 | 5.45 |
+| I/O wait cores | 0 | 0 | 0 | 0.252 | 0.288 | 0.323 | 0.293 |
+| stolen cores | 1.25 | 0.357 | 0.705 | 0.669 | 1.12 | 0.622 | 0.639 |
+| received MB/s | 77.5 | 61.9 | 61.7 | 12.5 | 18 | 18.3 | 18.2 |
+| disk MB/s | 0.003 | 0.004 | 0.003 | 61 | 57.7 | 58.7 | 57.8 |
+| disk reads/s | 0.192 | 0.233 | 0.175 | 10.4 | 15.2 | 10.9 | 10.3 |
+| disk writes/s | 0.133 | 0.158 | 0.133 | 2,565 | 1,358 | 1,651 | 1,465 |
+| gateway, cores | 1.15 | 1.1 | 1.31 |  |  |  |  |
+| load generator, cores | 0.805 | 0.843 | 0.991 |  |  |  |  |
+| gateway, waiting for a core | 0.866 | 0.435 | 0.798 |  |  |  |  |
+| load generator, waiting for a core | 0.53 | 0.328 | 0.45 |  |  |  |  |
+| node1, cores |  |  |  | 4.15 |  |  |  |
+| node1, waiting for a core |  |  |  | 3.57 |  |  |  |
+| node2, cores |  |  |  |  | 1.43 |  |  |
+| node2, waiting for a core |  |  |  |  | 0.325 |  |  |
+| node3, cores |  |  |  |  |  | 1.2 |  |
+| node3, waiting for a core |  |  |  |  |  | 0.049 |  |
+| node4, cores |  |  |  |  |  |  | 1.11 |
+| node4, waiting for a core |  |  |  |  |  |  | 0.041 |
+
+The p99 by client machine was 50.0 s, 8.9 s and 15.2 s.
+
+## Where the time went
+
+The machines mostly waited. In `alone`, a transaction spent 20.6 ms between its first message and its response on the
+primary, and had a thread for 0.09 ms of that.
+
+| Wait | `alone`, ms | `consumers`, ms | What it is |
+|---|---|---|---|
+| For the client | 13.2 | 13.9 | The six gaps inside a basket, about 7 ms each. The idle round trip and a sync together took 2.65 ms. |
+| Sync, quorum and replay | 4.4 | 8.4 | With the wakeup, the fastest 90% of commits took 5.1 and 9.3 ms: 1.9 and 3.5 times that limit. |
+| For a session thread | 2.9 | 5.0 | 32 and 55 times the time on a thread |
+| Row locks and earlier commits | 0.04 | 0.09 | Reservations have removed the hot row. |
+
+1. **The pools were the first limit, through latency.** A client machine has 800 sessions for 20,000/s, so it falls
+   behind once a transaction takes 40 ms on average. The slowest 1% of `alone` took 71 ms, after waiting 19 s for a
+   session. The load generators used 0.8-1.0 of 8 cores, on machines with at least 3.8 idle.
+2. **The last ones were last because of one machine.** Client 0 had 1.25 stolen cores against 0.36 and 0.71, four
+   consumers against three, and the side loads' clients. Its p99 was 3-6 times the others'. The run cannot separate these
+   causes. The consumers' median lag was 16-44 ms and their p99 7-21 s, so some of them fell behind; which
+   ones was not recorded.
+3. **The primary's threads waited for cores while cores were idle.** It used 3.8-4.9 cores, at 72-78 us per commit without
+   side loads, and 1.2-2.2 cores idled. Session threads nevertheless spent 2.4-3.3 cores' time in the kernel's run queue.
+   So did the threads that every commit passes, for longer than they ran in the case of replication (0.27 against 0.16 in
+   `alone`) and the flusher (0.19 against 0.13). This probably inflates every phase of a commit.
+   Whether the cause is the kernel's placement of woken threads or the wakeup of idle virtual cores is unknown.
+4. **The import is the worst side load.** `apply` rose from 2.4 to 29 ms for the fastest 90%, and to 98 ms for the
+   slowest 1%, behind 55,000 rows/s with eight indexes. Replay had 0.62 of a core and waited 0.22 for one.
+5. Reports doubled `CpuQueue`, to 10 ms. In `logins`, the slowest 1% of commits waited 58 ms for the quorum, but that
+   phase also had the most steal, 1.3 cores.
+
+By these figures, less CPU time per commit alone would probably not hold the rate. First come the run queue on the
+primary, admission by replay cost, and then the 7 ms between two statements, which needs timestamps in the gateway.
+
+## Faults of the benchmark
+
+- **The limit is invalid.** `ceiling_server` ran without gateways, one for each client machine, on the guess that a third
+  of the packets would not saturate a VM. Its p99 was 544 ms. It now accepts gateways' links, and runs on the
+  primary's host. That has run only on one machine.
+- Sent bytes were summed over all interfaces, and came to three times the received ones, so the tables omit them. The
+  busiest interface now counts.
+- The report explained the slowest transaction, which under a backlog is merely the last. It now takes the longest
+  attempt, and gives the consumers' lag by machine.
+
+The next run should use 40,000/s or more sessions, so that each phase starts without a backlog.

@@ -99,8 +99,10 @@ def run_locally(options: argparse.Namespace) -> None:
     with (start_walshift(options.binary, settings) as cluster,
           create_directory("walshift-clients-") as directory):
         commit_limit = measure_commit_limit(cluster)
-        with start_ceiling_server(options.binary) as server:
-            record_ceiling(server, options, min(CEILING_SECONDS, options.phase_seconds), directory)
+        with start_ceiling_server(options.binary, "127.0.0.1:0",
+                                  cluster.nodes[0].find_certificate_directory()) as server:
+            record_ceiling(cluster, server, options, min(CEILING_SECONDS, options.phase_seconds),
+                           directory)
         load_tables(cluster, options)
         with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as executor:
             clients = Clients(cluster, options, directory, stack)
@@ -130,7 +132,8 @@ def run_monitor(options: argparse.Namespace) -> None:
     cluster = FleetCluster(options.binary, options.data_directory, options.host)
     options.output_directory.mkdir(parents=True)
     commit_limit = measure_commit_limit(cluster)
-    with start_ceiling_server(options.binary, f"{options.host}:{options.ceiling_port}"):
+    with start_ceiling_server(options.binary, f"{options.host}:{options.ceiling_port}",
+                              cluster.nodes[0].find_certificate_directory()):
         sleep_until(options.start_time - 1)
     record_samples(create_phases(options.start_time, options.phases, options.phase_seconds),
                    cluster.get_running_nodes(), {}, options.output_directory, options.host,
@@ -149,9 +152,8 @@ def run_clients(options: argparse.Namespace) -> None:
         raise CommandError(f"--start-time must be over {options.warmup + CEILING_LEAD_SECONDS} s "
                            "from now")
     sleep_until(login_time - CEILING_LEAD_SECONDS)
-    # Without a gateway's batching, the packets of all clients would saturate a single host.
-    host = get_client_address(cluster.nodes[options.index % len(cluster.nodes)]).rpartition(":")[0]
-    record_ceiling(Server("ceiling", f"host={host} port={options.ceiling_port}"), options,
+    host = get_client_address(cluster.get_primary()).rpartition(":")[0]
+    record_ceiling(cluster, Server("ceiling", f"host={host} port={options.ceiling_port}"), options,
                    CEILING_SECONDS, directory)
     sleep_until(login_time)
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as executor:

@@ -17,7 +17,7 @@ from bench.peak_day.schedule import Phase
 from bench.peak_day.side_loads import SIDE_LOADS
 from harness.clock import read_clock
 from harness.cluster import Cluster
-from harness.gateway import start_gateway
+from harness.gateway import get_client_address, start_gateway
 from harness.program import print_progress
 from harness.report import Figures, format_figures
 from harness.server import Server
@@ -38,10 +38,13 @@ def make_pool_options(options: argparse.Namespace) -> PoolOptions:
                        workload=options.workload)
 
 
-def record_ceiling(server: Server, options: argparse.Namespace, seconds: float,
+def record_ceiling(cluster: Cluster, server: Server, options: argparse.Namespace, seconds: float,
                    output_directory: Path) -> None:
-    with start_load(options.binary, server, make_pool_options(options)._replace(
-            ignores_results=True), output_directory) as load:
+    """Runs the load on the ceiling_server `server`, by the same path as on `cluster`."""
+    with (contextlib.nullcontext(server) if options.direct
+          else start_gateway(cluster, [get_client_address(server)]) as endpoint,
+          start_load(options.binary, endpoint, make_pool_options(options)._replace(
+              ignores_results=True), output_directory) as load):
         start_time = read_clock() + CEILING_WARMUP_SECONDS
         sleep_until(start_time + seconds)
         attempts = load.finish_attempts()

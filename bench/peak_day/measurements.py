@@ -1,6 +1,7 @@
 """Reads what the machines of one run have recorded."""
 
 import json
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -63,10 +64,10 @@ class Measurements:
         """Returns an array for each client machine."""
         return [np.load(path / file_name, mmap_mode="r") for path in self._client_directories]
 
-    def read_lags(self) -> tuple[Array, Array]:
-        """Returns the commit times of the consumers' samples, and their lags in seconds."""
-        parts = [np.empty((0, 2))]
+    def read_lags(self) -> Iterator[Array]:
+        """Yields for each client machine its consumers' commit times, and the lags in seconds."""
         for directory, client in zip(self._client_directories, self.clients):
+            parts = [np.empty((0, 2))]
             offsets = sum(client["clock_offsets"][node] * is_primary
                           for node, is_primary in self._is_primary.items())
             for path in directory.glob(f"*{LAG_SUFFIX}"):
@@ -75,5 +76,5 @@ class Measurements:
                 samples[:, 0] -= np.take(offsets, seconds, mode="clip")
                 # What was committed before the stream began is no lag.
                 parts.append(samples[samples[:, 0] >= samples[:, 1].min(initial=np.inf)])
-        commit_times, receipt_times = np.concatenate(parts).T
-        return commit_times, receipt_times - commit_times
+            commit_times, receipt_times = np.concatenate(parts).T
+            yield np.array([commit_times, receipt_times - commit_times])

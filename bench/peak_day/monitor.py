@@ -32,8 +32,9 @@ def read_machine_totals() -> Sample:
                       for state, ticks in read_cpu_ticks().items()})
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
         name, *values = line.replace(":", " ").split()
+        # The busiest interface, because stacked ones each count the same packet.
         if name != "lo":
-            totals.update(received_bytes=int(values[0]), sent_bytes=int(values[8]))
+            totals |= Counter(received_bytes=int(values[0]), sent_bytes=int(values[8]))
     for path in Path("/sys/block").glob("*/device"):  # Without stacked and loop devices.
         counts = list(map(int, path.with_name("stat").read_text().split()))
         totals.update(disk_reads=counts[0], disk_writes=counts[4],
@@ -66,9 +67,9 @@ class ThreadTimes:
 
 def fetch_series(node: Node) -> Sample:
     """The keys are the metric's name and the values of its own labels."""
-    ca_path = node.directory.parent / "certificates/ca.crt"
-    url = f"{'https' if ca_path.exists() else 'http'}://{node.http_address}/metrics"
-    opener = get_metrics_opener(ca_path if ca_path.exists() else None, node.token_path)
+    directory = node.find_certificate_directory()
+    url = f"{'https' if directory else 'http'}://{node.http_address}/metrics"
+    opener = get_metrics_opener(directory / "ca.crt" if directory else None, node.token_path)
     with opener.open(url, timeout=60) as response:
         return {"/".join([name, *re.findall(r'"(.*?)"', labels)]): float(value)
                 for name, labels, value in SERIES_PATTERN.findall(response.read().decode())}

@@ -160,7 +160,7 @@ class Summary:
                 "round trip and sync, ms": commit_ms}
 
     def _add_side_loads(self) -> None:
-        commit_times, lags = self._measurements.read_lags()
+        commit_times, lags = np.hstack(list(self._measurements.read_lags()))
         for phase in self._phases:
             figures = self._latency[phase.name]
             selected = lags[(commit_times >= phase.start_time) & (commit_times < phase.end_time)]
@@ -204,18 +204,24 @@ class Summary:
 
     def _describe_slowest_transactions(self) -> Iterator[str]:
         waits = self._measurements.compute_primary_increments("node/{}/wait_seconds_total/")
-        for name, commits in self._commits.items():
-            if commits.size:
-                slowest = commits[(commits["end_time"] - commits["scheduled_time"]).argmax()]
-                offset = ((slowest["start_time"] + slowest["end_time"]) / 2
-                          - self._phases[0].start_time)
+        for phase in self._phases:
+            attempts = np.concatenate([select_interval(part, "start_time", phase)
+                                       for part in self._attempts_by_machine])
+            if attempts.size:
+                start_time, end_time = attempts[["start_time", "end_time"]][
+                    (attempts["end_time"] - attempts["start_time"]).argmax()]
+                offset = (start_time + end_time) / 2 - self._phases[0].start_time
                 counts = {key: values.take(int(offset), mode="clip")
                           for key, values in waits.items()}
-                yield (f"- {name}: the slowest transaction ran at {offset:.1f} s. Mean sessions in "
-                       "that second: " + ", ".join(
+                yield (f"- {phase.name}: the longest attempt took "
+                       f"{format_number(1000 * (end_time - start_time))} ms, at {offset:.1f} s. "
+                       "Mean sessions in that second: " + ", ".join(
                            f"{key} {format_number(counts[key])}"
                            for key in sorted(counts, key=counts.__getitem__, reverse=True)[:3]))
         whole_run = Phase("all", self._phases[0].start_time, self._phases[-1].end_time)
         yield "- p99 by client machine, ms: " + ", ".join(
             format_number(compute_latency_ms(select_interval(attempts, "scheduled_time", whole_run),
                                              99)) for attempts in self._attempts_by_machine)
+        yield "- p99 lag of its consumers, ms: " + ", ".join(
+            format_number(1000 * compute_percentile(lags, 99))
+            for _, lags in self._measurements.read_lags())
