@@ -43,3 +43,25 @@ after each new one, and the row cache remembers only a few erased ranges before 
 after every thousand would bound only the first cost, and was not built. A range of up to 512 keys is now erased
 key by key. A cycle of five inserts and a `TRUNCATE` took 3.0 ms, and 3.5 ms by cycle 1,000. It now takes
 1.3-1.6 ms up to cycle 10,000; PostgreSQL takes 2.6-3.3 ms.
+
+## Purges
+
+After a purge and a restart, a scan stepped over all tombstones in one job of the I/O pool, which no interrupt
+reaches. Two changes, each for one of the symptoms:
+
+- A job ends after 131,072 skipped entries. RocksDB reports where it stopped, and a new iterator continues there.
+- A file that is at least half tombstones is marked for compaction. RocksDB's `CompactOnDeletionCollector` was
+  rejected on paper: its window marks each flush of any workload that has a queue, which compacts level 0 eight
+  times as often, and its ratio has no minimum count.
+
+One node with `memory_budget = 2GB` deleted the first 6 of 12 million rows, and ran `SELECT min(id)`. One run each,
+at a load average of about 100.
+
+| When | Before | After |
+|---|---|---|
+| At once | 742 ms | 8 ms |
+| After a restart, with `statement_timeout = 50` | 2,373 ms, not canceled | Canceled after 99 ms |
+| 20 s and another restart later | 2,324 ms | 1 ms |
+| Table files then, of 461 MB | 393 MB | 175 MB |
+
+Tombstones in the memtable, or under half of a file in level 0, still wait for ordinary compaction.

@@ -2,7 +2,10 @@
 
 #include <rocksdb/perf_context.h>
 
+#include <algorithm>
+
 #include "common/bytes.h"
+#include "common/check.h"
 #include "storage/gap_cache.h"
 
 namespace walshift::storage {
@@ -13,8 +16,7 @@ constexpr uint64_t kSeekCost = 16;
 constexpr uint64_t kMinGapCost = 48;
 
 // Requires a perf level of at least kEnableCount, which is RocksDB's default.
-uint64_t get_skipped_count() {
-  const rocksdb::PerfContext& context = *rocksdb::get_perf_context();
+uint64_t get_skipped_count(const rocksdb::PerfContext& context = *rocksdb::get_perf_context()) {
   return context.internal_delete_skipped_count + context.internal_key_skipped_count;
 }
 
@@ -114,6 +116,31 @@ void ChunkSource::find_live_key(const Chunk* chunk) {
   if (iterator_->Valid()) {
     exclude_read_keys(gap, iterator_->key().ToStringView(),
                       is_forward_ ? Direction::kBackward : Direction::kForward);
+  } else if (has_reached_skip_limit()) {
+    (is_forward_ ? gap.end : gap.begin) = get_skip_boundary();
+  }
+}
+
+// Returns the bound between the keys that RocksDB has skipped and the remainder. The key at which
+// it stopped belongs to the remainder, because it may be live.
+std::string ChunkSource::get_skip_boundary() const {
+  std::string key;
+  WALSHIFT_CHECK(iterator_->GetProperty("rocksdb.iterator.internal-key", &key).ok());
+  return std::clamp(is_forward_ ? key : key + '\0', segment_.begin, segment_.end);
+}
+
+void ChunkSource::exclude_passed_keys(const Chunk& chunk, KeyRange& range) const {
+  if (!chunk.entries.empty()) {
+    exclude_read_keys(range, chunk.get_last_key(),
+                      is_forward_ ? Direction::kForward : Direction::kBackward);
+  }
+  if (!has_reached_skip_limit()) {
+    return;
+  }
+  if (is_forward_) {
+    range.begin = std::max(range.begin, get_skip_boundary());
+  } else {
+    range.end = std::min(range.end, get_skip_boundary());
   }
 }
 
@@ -126,9 +153,12 @@ void ChunkSource::report_gaps() {
 void ChunkSource::read_chunk(size_t max_entry_count, size_t max_size, Chunk& chunk) {
   chunk.entries.clear();
   ByteWriter writer(chunk.entries);
-  skipped_count_ = get_skipped_count();  // The thread may have changed.
-  for (size_t count = 0;
-       count < max_entry_count && chunk.entries.size() < max_size && iterator_->Valid(); ++count) {
+  const rocksdb::PerfContext& context = *rocksdb::get_perf_context();
+  skipped_count_ = get_skipped_count(context);  // The thread may have changed.
+  const uint64_t max_skipped_count = skipped_count_ + kMaxSkippedCount;
+  for (size_t count = 0; count < max_entry_count && chunk.entries.size() < max_size &&
+                         iterator_->Valid() && get_skipped_count(context) < max_skipped_count;
+       ++count) {
     chunk.last_entry_offset = chunk.entries.size();
     writer.write_string(iterator_->key().ToStringView());
     writer.write_string(iterator_->value().ToStringView());

@@ -25,17 +25,27 @@ class GapCache;
 // snapshot of `options`, which `gaps` requires, must outlive it.
 class ChunkSource {
  public:
+  // One chunk steps over at most about twice this many deleted or overwritten entries, if it is
+  // also the max_skippable_internal_keys of `options`. Its reader can then check for interrupts.
+  static constexpr uint64_t kMaxSkippedCount = uint64_t{1} << 17;
+
   ChunkSource(rocksdb::DB& database, rocksdb::ReadOptions options, KeyRange range,
               Direction direction, GapCache* gaps = nullptr);
   ChunkSource(const ChunkSource&) = delete;
   ChunkSource& operator=(const ChunkSource&) = delete;
 
   // Replaces `chunk` with the next entries, of which only the last may pass `max_size` bytes. They
-  // are valid only if get_status() is OK afterwards.
+  // are valid only if get_status() is OK afterwards, or has_reached_skip_limit() is true.
   void read_chunk(size_t max_entry_count, size_t max_size, Chunk& chunk);
 
   rocksdb::Status get_status() const { return iterator_->status(); }
-  bool is_exhausted() const { return !iterator_->Valid(); }
+  bool is_exhausted() const { return !iterator_->Valid() && get_status().ok(); }
+
+  // If this returns true, a new source must continue with what exclude_passed_keys leaves.
+  bool has_reached_skip_limit() const { return get_status().IsIncomplete(); }
+
+  // Removes from `range` the keys up to the last of `chunk`, the latest, and the skipped ones.
+  void exclude_passed_keys(const Chunk& chunk, KeyRange& range) const;
 
   // Passes the gaps that the reads so far have found to `gaps`. Those reads must have succeeded.
   void report_gaps();
@@ -44,6 +54,7 @@ class ChunkSource {
   void seek_segment(KeyRange segment, uint64_t max_skipped_count);
   KeyRange take_segment();
   void find_live_key(const Chunk* chunk);
+  std::string get_skip_boundary() const;
 
   rocksdb::DB& database_;
   const rocksdb::ReadOptions options_;

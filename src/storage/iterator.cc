@@ -35,6 +35,9 @@ class ChunkedIterator final : public Iterator {
   void advance() override {
     while (reader_.is_at_end() && !is_exhausted_) {
       load_chunk();
+      if (reader_.is_at_end() && !is_exhausted_) {
+        runtime::yield_after_long_step();  // A run of deleted keys can be arbitrarily long.
+      }
     }
     is_valid_ = !reader_.is_at_end();
     if (is_valid_) {
@@ -70,16 +73,21 @@ class ChunkedIterator final : public Iterator {
       const runtime::WaitScope scope(runtime::WaitEvent::kRowRead);
       runtime::run_blocking([this] { copy_entries(); });
     }
-    check_read_status(database_, source_->get_status(), "scan");
+    if (!source_->has_reached_skip_limit()) {
+      check_read_status(database_, source_->get_status(), "scan");
+    }
     source_->report_gaps();
     is_exhausted_ = source_->is_exhausted();
     if (is_exhausted_) {
       return;
     }
-    exclude_read_keys(range_, chunk_.get_last_key(), direction_);
+    source_->exclude_passed_keys(chunk_, range_);
+    if (source_->has_reached_skip_limit()) {
+      source_.reset();
+    }
     chunk_entry_count_ = std::min(chunk_entry_count_ * 4, kMaxChunkEntryCount);
     read_size_ += chunk_.entries.size();
-    if (read_size_ >= kLongScanBytes && runtime::Task::get_current().is_coroutine()) {
+    if (range_.begin < range_.end && read_size_ >= kLongScanBytes && runtime::Task::get_current().is_coroutine()) {
       source_.reset();
       readahead_.emplace(database_, snapshot_, range_, direction_);
     }
@@ -89,14 +97,14 @@ class ChunkedIterator final : public Iterator {
   bool try_copy_entries() {
     const NonblockingReadScope scope;
     copy_entries();
-    return !scope.has_failed_read() && !source_->get_status().IsIncomplete();
+    return !scope.has_failed_read() && !source_->has_reached_skip_limit();
   }
 
   void copy_entries() {
     if (!source_) {
       rocksdb::ReadOptions options;
       options.snapshot = snapshot_.get();
-      options.max_skippable_internal_keys = uses_io_pool_ ? 0 : kMaxSkippedKeyCount;
+      options.max_skippable_internal_keys = uses_io_pool_ ? ChunkSource::kMaxSkippedCount : kMaxSkippedKeyCount;
       source_.emplace(database_, options, range_, direction_, gaps_);
     }
     source_->read_chunk(chunk_entry_count_, kMaxChunkBytes, chunk_);

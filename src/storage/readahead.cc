@@ -38,10 +38,10 @@ KeyDistance predict_segment_width(const Chunk& chunk) {
 }  // namespace
 
 struct Readahead::Segment {
-  KeyRange range;
+  KeyRange range;  // `job` removes what it has passed.
   MemoryReservation reservation;
-  Chunk chunk;                       // The first entries of `range`.
-  bool is_complete = false;          // True if `range` has no others.
+  Chunk chunk;
+  bool is_complete = false;          // True if `range` has no other entries.
   std::optional<ScanPermit> permit;  // While `job` runs.
   // Uses the other members, so it is the last and ends first.
   std::optional<runtime::BackgroundJob> job;
@@ -65,12 +65,13 @@ void Readahead::read_chunk(Chunk& chunk) {
   if (segment.is_complete) {
     segments_.pop_front();
   } else if (segments_.size() > 1) {
-    exclude_read_keys(segment.range, chunk.get_last_key(), direction_);
     start_job(segment);
   } else {
     // The rest of the last segment is divided again.
     unassigned_range_.begin = std::move(segment.range.begin);
-    exclude_read_keys(unassigned_range_, chunk.get_last_key(), direction_);
+    if (direction_ == Direction::kBackward) {
+      unassigned_range_.end = std::move(segment.range.end);
+    }
     segments_.clear();
   }
   start_segments(direction_ == Direction::kForward ? predict_segment_width(chunk) : KeyDistance{});
@@ -101,11 +102,15 @@ void Readahead::start_job(Segment& segment) {
 void Readahead::read_segment(Segment& segment) const {
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_.get();
+  options.max_skippable_internal_keys = ChunkSource::kMaxSkippedCount;
   ChunkSource source(database_, options, segment.range, direction_);
   // A local variable, which shares no cache line with another segment.
   Chunk chunk = std::move(segment.chunk);
   source.read_chunk(SIZE_MAX, kMaxChunkSize, chunk);
-  check_read_status(database_, source.get_status(), "scan");
+  if (!source.has_reached_skip_limit()) {
+    check_read_status(database_, source.get_status(), "scan");
+  }
+  source.exclude_passed_keys(chunk, segment.range);
   segment.chunk = std::move(chunk);
   segment.is_complete = source.is_exhausted();
 }

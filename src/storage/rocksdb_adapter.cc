@@ -21,6 +21,7 @@
 #include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
 #include "storage/retrying_file.h"
+#include "storage/tombstone_collector.h"
 #include "storage/write_pacer.h"
 
 namespace walshift::storage {
@@ -220,6 +221,7 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
       options.env, make_gradual_deletion_file_system(options.env->GetFileSystem()),
       options.info_log));
+  options.table_properties_collector_factories.push_back(make_tombstone_collector_factory());
   options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
   return options;
 }

@@ -2,13 +2,17 @@
 #include <rocksdb/perf_context.h>
 
 #include <deque>
+#include <future>
 #include <random>
 #include <set>
 
+#include "runtime/event_loop.h"
 #include "storage/batch.h"
+#include "storage/chunk_source.h"
 #include "storage/range_erasure.h"
 #include "storage/rocksdb_adapter.h"
 #include "tests/unit/common/test_support.h"
+#include "tests/unit/storage/test_support.h"
 
 namespace walshift::storage {
 namespace {
@@ -113,6 +117,65 @@ TEST_P(TombstoneTest, ScansOfAnySnapshotMatchAModel) {
       ASSERT_EQ(scan_keys({begin, end}, snapshot), expected) << "step " << step;
     }
   }
+}
+
+// The snapshots keep compactions from removing the tombstones.
+TEST_P(TombstoneTest, ScanReturnsTheKeysBetweenLongRunsOfTombstones) {
+  // With its row, a tombstone is two skipped entries, so the runs end all around the limit.
+  constexpr int kLimit = ChunkSource::kMaxSkippedCount / 2;
+  Keys expected_keys;
+  const auto add_keys = [&](int first_number, int count) {
+    for (int number = first_number; number < first_number + count; ++number) {
+      expected_keys.push_back(make_key(number));
+    }
+  };
+  std::vector<std::pair<int, int>> runs;
+  int key_count = 0;
+  for (const int run_length : {kLimit - 1, kLimit, kLimit + 1, kLimit + 2, 2 * kLimit}) {
+    runs.emplace_back(key_count, run_length);
+    // Enough live keys precede the last run for the scan to continue with a Readahead.
+    const int live_count = runs.size() == 4 ? 200'000 : 1;
+    add_keys(key_count + run_length, live_count);
+    key_count += run_length + live_count;
+  }
+  write_keys(MutationType::kPut, 0, key_count);
+  const SnapshotPtr old_snapshot = store.create_snapshot();
+  for (const auto& [first_number, count] : runs) {
+    write_keys(MutationType::kErase, first_number, count);
+  }
+  runtime::EventLoop loop("test");
+  std::promise<void> completion;
+  loop.spawn([&] {
+    // The later scans use the gaps of the earlier ones, and their bounds miss the range cache.
+    for (const char* end : {"l", "m", "n"}) {
+      EXPECT_TRUE(scan_keys({"k", end}) == expected_keys);
+    }
+    completion.set_value();
+  });
+  completion.get_future().wait();
+  loop.stop();
+}
+
+TEST_P(TombstoneTest, ScanOfTombstonesEndsAtAnInterrupt) {
+  write_keys(MutationType::kErase, 0, 3 * ChunkSource::kMaxSkippedCount);
+  runtime::Task::get_current().set_statement_deadline(get_monotonic_time());
+  EXPECT_EQ(capture_sql_state([&] { scan_keys(make_prefix_range("k")); }), "57014");
+  runtime::Task::get_current().clear_interrupts();
+}
+
+TEST(TombstoneCollectorTest, PurgedRowsLeaveTheFilesWithoutFurtherWrites) {
+  constexpr int kRowCount = 100'000;
+  const TemporaryDirectory directory;
+  Store store({.directory = directory.get_path()});
+  for (const MutationType type : {MutationType::kPut, MutationType::kErase}) {
+    Batch batch;
+    for (int number = 0; number < kRowCount; ++number) {
+      batch.add_mutation({type, 1, fmt::format("k{:07}", number)});
+    }
+    store.write_batch(batch, 1);
+    store.flush();
+  }
+  EXPECT_TRUE(wait_until([&] { return store.estimate_size(make_prefix_range("k")) < 1000; }));
 }
 
 INSTANTIATE_TEST_SUITE_P(BothDirections, TombstoneTest,

@@ -7,17 +7,10 @@
 #include <thread>
 
 #include "tests/unit/common/test_support.h"
+#include "tests/unit/storage/test_support.h"
 
 namespace walshift::storage {
 namespace {
-
-bool wait_until(const std::function<bool()>& condition) {
-  const TimePoint deadline = make_deadline(30s);
-  while (!condition() && get_monotonic_time() < deadline) {
-    std::this_thread::sleep_for(1ms);
-  }
-  return condition();
-}
 
 class WritePacerTest : public testing::Test {
  protected:
