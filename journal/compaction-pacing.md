@@ -14,7 +14,7 @@ RocksDB's stall, which holds the one replay thread and with it every commit.
 | `RecalculateWriteStallConditions`, `GetBGJobLimits` | One compaction runs at a time until level 0 has 12 files or a quarter of the soft limit, 16 GB, is pending | More threads alone would have changed little. With both pending limits at 0, all threads are always usable. |
 | `SanitizeOptions` | A soft limit of 0 becomes the hard limit | Both must be 0 |
 | `SanitizeOptions` | The delayed write rate starts at the rate limiter's | A stall begins at 24 MiB/s, and falls from there |
-| `EstimateCompactionBytesNeeded` | A full level 0 counts 11 times for each lower level | About 20 GB are routinely pending at 2 TB, and under 2 GB in a small store. No constant fits both; the old ones were 1 and 32 GiB. |
+| `EstimateCompactionBytesNeeded` | A full level 0 counts 11 times for each lower level | Up to 20 GB are routinely pending at 2 TB, and under 2 GB in a small store. No constant fits both; the old ones were 1 and 32 GiB. |
 | `Version::GetSstFilesSize` | Visits all files under the mutex | The store's size is read once a second, and only while compactions are due |
 | `CompactionJob::Run` | Subcompactions start a `std::thread` each | They would abort a node at its [limit on threads](bug-thread-limit-aborts-node.md), so they stay off, and level 0 is compacted by one thread |
 

@@ -66,7 +66,9 @@ storage::StoreOptions make_store_options(const NodeOptions& options, Lsn redo_ls
                                          const wal::Wal& wal) {
   return {.directory = get_store_directory(options.directory),
           .min_applied_lsn = redo_lsn == wal::kFirstLsn ? kInvalidLsn : redo_lsn,
-          .wait_for_wal = [&wal] { wal.wait_for_replayed_records(); }};
+          .wait_for_wal = [&wal] { wal.wait_for_replayed_records(); },
+          .can_unlink_files =
+              [&wal](Lsn lsn) { return wal.get_cluster_version_at(lsn) >= kFormatVersion4; }};
 }
 
 }  // namespace

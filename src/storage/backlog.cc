@@ -30,7 +30,7 @@ double normalize_value(double value, double start, double end) {
 
 bool Backlog::is_behind() const {
   constexpr uint64_t kMaxLateFileCount = 3;  // They enter level 0 while its compaction runs.
-  return memtable_count >= 1.25 ||
+  return is_urgent || memtable_count >= 1.25 ||
          level_0_file_count > kLevel0CompactionFileCount + kMaxLateFileCount ||
          compaction_size > cycle_size + cycle_size / 4;
 }

@@ -87,7 +87,8 @@ class ChunkedIterator final : public Iterator {
     }
     chunk_entry_count_ = std::min(chunk_entry_count_ * 4, kMaxChunkEntryCount);
     read_size_ += chunk_.entries.size();
-    if (range_.begin < range_.end && read_size_ >= kLongScanBytes && runtime::Task::get_current().is_coroutine()) {
+    if (range_.begin < range_.end && read_size_ >= kLongScanBytes &&
+        runtime::Task::get_current().is_coroutine()) {
       source_.reset();
       readahead_.emplace(database_, snapshot_, range_, direction_);
     }
@@ -104,7 +105,8 @@ class ChunkedIterator final : public Iterator {
     if (!source_) {
       rocksdb::ReadOptions options;
       options.snapshot = snapshot_.get();
-      options.max_skippable_internal_keys = uses_io_pool_ ? ChunkSource::kMaxSkippedCount : kMaxSkippedKeyCount;
+      options.max_skippable_internal_keys =
+          uses_io_pool_ ? ChunkSource::kMaxSkippedCount : kMaxSkippedKeyCount;
       source_.emplace(database_, options, range_, direction_, gaps_);
     }
     source_->read_chunk(chunk_entry_count_, kMaxChunkBytes, chunk_);

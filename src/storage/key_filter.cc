@@ -10,6 +10,7 @@
 #include "storage/bloom_filter.h"
 #include "storage/chunk_source.h"
 #include "storage/rocksdb_adapter.h"
+#include "storage/table_partitioner.h"
 
 namespace walshift::storage {
 namespace {
@@ -42,12 +43,6 @@ constexpr size_t kChunkEntryCount = 1024;
 constexpr size_t kMaxChunkSize = size_t{256} << 10;
 // A longer run of deleted keys fails the scan, because it cannot be interrupted.
 constexpr size_t kMaxSkippedKeyCount = size_t{1} << 20;
-
-// Returns the varint at the start of `key`, or an empty string if there is none.
-std::string_view get_table_prefix(std::string_view key) {
-  const auto last = std::ranges::find_if(key, [](char byte) { return (byte & 0x80) == 0; });
-  return last == key.end() ? std::string_view() : std::string_view(key.begin(), last + 1);
-}
 
 }  // namespace
 

@@ -3,19 +3,39 @@
 #include <rocksdb/db.h>
 
 #include "common/bytes.h"
+#include "common/check.h"
 #include "common/log.h"
+#include "storage/file_unlinking.h"
 #include "storage/rocksdb_adapter.h"
+#include "storage/write_pacer.h"
 
 namespace walshift::storage {
 
 // A compaction also rewrites the files that the range shares with its neighbors.
 constexpr uint64_t kMinReclaimedSize = uint64_t{16} << 20;
+constexpr int kMaxPassCount = 3;
 constexpr Duration kSnapshotPollInterval = 200ms;
 
 // Precedes the keys of storage 0, and lies in no range that a reader of the store uses.
 constexpr std::string_view kRangesKey("\0", 1);
 
-RangeReclaimer::RangeReclaimer(rocksdb::DB& database) : database_(database) {
+namespace {
+
+// Returns the oldest state that a present or future snapshot can have.
+Sequence find_oldest_sequence(rocksdb::DB& database) {
+  using Properties = rocksdb::DB::Properties;
+  const Sequence latest_sequence = database.GetLatestSequenceNumber();
+  Sequence oldest_sequence = 0;  // Zero without snapshots, but also for one of the empty store.
+  uint64_t snapshot_count = 0;
+  WALSHIFT_CHECK(database.GetIntProperty(Properties::kOldestSnapshotSequence, &oldest_sequence) &&
+                 database.GetIntProperty(Properties::kNumSnapshots, &snapshot_count));
+  return snapshot_count == 0 ? latest_sequence : oldest_sequence;
+}
+
+}  // namespace
+
+RangeReclaimer::RangeReclaimer(rocksdb::DB& database, WritePacer& pacer, size_t scale_divisor)
+    : database_(database), pacer_(pacer), min_size_(kMinReclaimedSize / scale_divisor) {
   std::string value;
   if (!read_stored_value(database, nullptr, kRangesKey, value)) {
     return;
@@ -44,10 +64,11 @@ void RangeReclaimer::save_ranges(std::span<const KeyRange> new_ranges,
   check_status(output.Put(kRangesKey, value), "write");
 }
 
-void RangeReclaimer::add_ranges(std::span<const KeyRange> ranges, Sequence sequence) {
+void RangeReclaimer::add_ranges(std::span<const KeyRange> ranges, Sequence sequence,
+                                std::optional<Sequence> previous_sequence) {
   const LockGuard guard(mutex_);
   for (const KeyRange& range : ranges) {
-    erasures_.push_back({range, sequence});
+    erasures_.push_back({range, sequence, previous_sequence});
   }
   if (is_worker_running_ || erasures_.empty()) {
     return;
@@ -64,31 +85,56 @@ void RangeReclaimer::add_ranges(std::span<const KeyRange> ranges, Sequence seque
   }
 }
 
-// Measures all new ranges before it waits for a snapshot, which keeps the saved list short. Returns
-// false if no range is left.
+// Measures all new ranges before it waits for a snapshot, which keeps the saved list short. Unlinks
+// the files of all ranges before it compacts one, which takes far longer.
+std::list<RangeReclaimer::Erasure>::iterator RangeReclaimer::choose_erasure(
+    Sequence oldest_sequence) {
+  auto erasure = std::ranges::find(erasures_, uint64_t{0}, &Erasure::size);
+  if (erasure == erasures_.end()) {
+    erasure = std::ranges::find_if(erasures_, [&](const Erasure& candidate) {
+      return candidate.needs_unlinking && candidate.sequence <= oldest_sequence;
+    });
+  }
+  return erasure == erasures_.end() ? erasures_.begin() : erasure;
+}
+
+// Returns false if no range is left.
 bool RangeReclaimer::run_step() {
+  const Sequence oldest_sequence = find_oldest_sequence(database_);
   UniqueLock lock(mutex_);
   if (erasures_.empty()) {
     is_worker_running_ = false;
     return false;
   }
-  auto erasure = std::ranges::find(erasures_, uint64_t{0}, &Erasure::size);
-  erasure = erasure == erasures_.end() ? erasures_.begin() : erasure;
+  const auto erasure = choose_erasure(oldest_sequence);
   lock.unlock();
-  Sequence oldest_sequence = 0;  // Zero if there is no snapshot.
   if (erasure->size == 0) {
-    const rocksdb::Range bounds(erasure->range.begin, erasure->range.end);
-    if (database_.GetApproximateSizes(&bounds, 1, &erasure->size).ok() &&
-        erasure->size >= kMinReclaimedSize) {
+    if (measure_range(*erasure)) {
       return true;
     }
-  } else if (database_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence,
-                                      &oldest_sequence) &&
-             oldest_sequence != 0 && oldest_sequence < erasure->sequence) {
+  } else if (oldest_sequence < erasure->sequence) {
     runtime::sleep_for(kSnapshotPollInterval);
     return true;
   } else {
-    reclaim_range(*erasure);
+    // Without unlinking, the compaction reads the whole range, and may take hours.
+    pacer_.set_urgent(erasure->previous_sequence.has_value());
+    const bool is_unlinking = std::exchange(erasure->needs_unlinking, false);
+    const rocksdb::Status status =
+        is_unlinking ? unlink_erased_files(database_, erasure->range, *erasure->previous_sequence)
+                     : compact_range(erasure->range);
+    pacer_.set_urgent(false);
+    if (!status.ok() && !is_stopping_) {
+      log_warning("cannot free {} bytes of erased rows: {}", erasure->size, status.ToString());
+    }
+    if (is_unlinking) {
+      return true;
+    }
+    // CompactRange chooses its levels first, so a running compaction can move rows below them.
+    if (status.ok() && erasure->previous_sequence && ++erasure->pass_count < kMaxPassCount &&
+        measure_range(*erasure)) {
+      erasure->needs_unlinking = true;
+      return true;
+    }
   }
   lock.lock();
   erasures_.erase(erasure);
@@ -96,17 +142,19 @@ bool RangeReclaimer::run_step() {
   return true;
 }
 
-void RangeReclaimer::reclaim_range(const Erasure& erasure) {
+// Sets the size of `erasure`, and returns true if that is worth reclaiming.
+bool RangeReclaimer::measure_range(Erasure& erasure) {
   const rocksdb::Range bounds(erasure.range.begin, erasure.range.end);
-  // DeleteFilesInRange would be faster, but can remove a row and its tombstone and leave its patch.
+  return database_.GetApproximateSizes(&bounds, 1, &erasure.size).ok() && erasure.size >= min_size_;
+}
+
+rocksdb::Status RangeReclaimer::compact_range(const KeyRange& range) {
+  const rocksdb::Range bounds(range.begin, range.end);
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
   options.canceled = &is_stopping_;
-  const rocksdb::Status status = database_.CompactRange(options, &bounds.start, &bounds.limit);
-  if (!status.ok() && !is_stopping_) {
-    log_warning("cannot free {} bytes of erased rows: {}", erasure.size, status.ToString());
-  }
+  return database_.CompactRange(options, &bounds.start, &bounds.limit);
 }
 
 }  // namespace walshift::storage

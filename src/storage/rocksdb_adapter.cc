@@ -21,6 +21,7 @@
 #include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
 #include "storage/retrying_file.h"
+#include "storage/table_partitioner.h"
 #include "storage/tombstone_collector.h"
 #include "storage/write_pacer.h"
 
@@ -43,8 +44,13 @@ class PatchMergeOperator final : public rocksdb::MergeOperator {
   const char* Name() const override { return "walshift.patch"; }
 
   bool FullMergeV2(const MergeOperationInput& input, MergeOperationOutput* output) const override {
-    return input.existing_value != nullptr &&
-           fold_patches(*input.existing_value, input.operand_list.begin(), input.operand_list.end(),
+    // A compaction finds patches whose rows unlink_erased_files has removed, and must not fail. It
+    // writes an empty value, which a range tombstone covers. Reading one throws XX001.
+    if (input.existing_value == nullptr || input.existing_value->empty()) {
+      output->new_value.clear();
+      return true;
+    }
+    return fold_patches(*input.existing_value, input.operand_list.begin(), input.operand_list.end(),
                         output->new_value);
   }
 
@@ -221,6 +227,8 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
       options.env, make_gradual_deletion_file_system(options.env->GetFileSystem()),
       options.info_log));
+  options.sst_partitioner_factory =
+      make_table_partitioner_factory(options.target_file_size_base / 32);
   options.table_properties_collector_factories.push_back(make_tombstone_collector_factory());
   options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
   return options;

@@ -87,6 +87,9 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
     return false;
   }
   check_read_status(database, status, "read");
+  if (value.empty()) [[unlikely]] {
+    throw Error(sql_state::kDataCorrupted, "the row store has a patch without its row");
+  }
   if (auto* admission = runtime::RowAdmission::find_for_row(value.size());
       admission != nullptr && !admission->try_admit_row(value.size())) [[unlikely]] {
     // Any number of tasks can be waiting, so they must not keep their values.
@@ -111,7 +114,9 @@ class Store::Writer {
       : database_(database),
         range_cache_(range_cache),
         cache_(budget),
-        patcher_(options.apply_patch) {}
+        patcher_(options.apply_patch),
+        can_unlink_files_(options.can_unlink_files),
+        reclaimer_(database, pacer_, options.scale_divisor) {}
 
   ValueCache& get_value_cache() { return cache_; }
   WritePacer& get_pacer() { return pacer_; }
@@ -178,7 +183,14 @@ class Store::Writer {
                                           pacer_.get_excess_memtable_size());
     cache_.finish_write(batch, sequence, patcher_);
     range_cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(), sequence, patcher_);
-    reclaimer_.add_ranges(reclaimed_ranges, sequence);
+    const std::vector<KeyRange>& erased_ranges = batch.get_erased_ranges();
+    reclaimer_.add_ranges(erased_ranges, sequence,
+                          !erased_ranges.empty() && can_unlink_files_(applied_lsn)
+                              ? std::optional(sequence - output.Count())
+                              : std::nullopt);
+    if (!batch.get_compacted_ranges().empty()) {
+      reclaimer_.add_ranges(batch.get_compacted_ranges(), sequence);
+    }
   }
 
  private:
@@ -261,8 +273,9 @@ class Store::Writer {
   ValueCache cache_;
   KeyFilter key_filter_{database_, get_store_memory_limit() / 8};
   ValuePatcher patcher_;
+  const std::function<bool(Lsn)> can_unlink_files_;
   WritePacer pacer_{database_};
-  RangeReclaimer reclaimer_{database_};
+  RangeReclaimer reclaimer_;
   std::atomic<uint64_t> read_count_ = 0;
   std::atomic<bool> is_writing_ = false;
   size_t rewritten_size_ = 0;  // In the current batch.

@@ -38,6 +38,10 @@ struct StoreOptions {
   // calls it first, on a background thread, also while the store closes.
   std::function<void()> wait_for_wal = [] {};
 
+  // Returns true if the files of a range that is erased at the given LSN may be removed unread.
+  // That can leave patches without rows, on which releases before cluster version 4 fail.
+  std::function<bool(Lsn)> can_unlink_files = [](Lsn) { return false; };
+
   // Divides the sizes of memtables, levels and files, and the rates. For tests and the scale model.
   size_t scale_divisor = 1;
 };

@@ -112,7 +112,8 @@ Backlog WritePacer::get_backlog() const {
 uint64_t WritePacer::get_background_write_size() const { return limiter_->GetTotalBytesThrough(); }
 
 void WritePacer::check_backlog() {
-  const Backlog backlog = read_backlog(database_, memtable_size_, cycle_size_);
+  Backlog backlog = read_backlog(database_, memtable_size_, cycle_size_);
+  backlog.is_urgent = is_urgent_;
   const bool is_forced = injection::reach_point("store_full_pressure");
   const LockGuard guard(mutex_);
   const TimePoint now = get_monotonic_time();

@@ -45,6 +45,9 @@ class WritePacer {
 
   void record_write(size_t size);
 
+  // While this is set, the store counts as behind. For work that returns disk space.
+  void set_urgent(bool is_urgent) { is_urgent_ = is_urgent; }
+
   BulkThrottle& get_throttle() { return throttle_; }
   Backlog get_backlog() const;
 
@@ -68,6 +71,7 @@ class WritePacer {
   std::atomic<uint64_t> cycle_size_ = estimate_cycle_size(database_, base_level_size_);
   std::atomic<size_t> excess_memtable_size_ = 0;
   std::atomic<size_t> written_size_ = 0;  // Since the last check.
+  std::atomic<bool> is_urgent_ = false;
   mutable Mutex mutex_;
   RateController controller_ GUARDED_BY(mutex_);
   Backlog backlog_ GUARDED_BY(mutex_);
