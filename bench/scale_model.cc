@@ -30,14 +30,14 @@ constexpr char kOrderLines = 13;
 constexpr size_t kParcelSize = 225;
 constexpr size_t kNarrowRowSize = 32;
 constexpr uint64_t kScansPerParcel = 4;
-constexpr uint64_t kStoredSizePerParcel = 425;  // With its scans, under LZ4.
+constexpr uint64_t kStoredSizePerParcel = 250;  // At most, with its scans.
 constexpr double kMebibyte = 1 << 20;
 
 struct Options {
   Path directory;
   uint64_t full_size_gib = 2048;
   size_t divisor = 1024;
-  double turnover_count = 2;
+  double turnover_count = 4;
   double full_rate = 20'000;
   double paced_seconds = 600;
 };

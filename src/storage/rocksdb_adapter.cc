@@ -212,6 +212,11 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   options.max_bytes_for_level_base = options.write_buffer_size / 2 * kLevel0CompactionFileCount;
   options.target_file_size_base =
       std::max(options.write_buffer_size / 2, (size_t{32} << 20) / divisor);
+  // The entries are for level 0, the base level, the next, and all below. So only the cold levels
+  // of a large store pay for Zstandard, whose higher levels gain nothing (journal/table-files.md).
+  options.compression_per_level = {rocksdb::kLZ4Compression, rocksdb::kLZ4Compression,
+                                   rocksdb::kLZ4Compression, rocksdb::kZSTD};
+  options.compression_opts.level = 1;
   // Backlog has a limit that follows the store's size instead. With a soft limit, RocksDB also runs
   // only one compaction at a time below a quarter of it.
   options.soft_pending_compaction_bytes_limit = 0;
