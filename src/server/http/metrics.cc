@@ -129,6 +129,12 @@ void collect_wal_metrics(node::Node& node, const SampleWriter& writer) {
                      "Checkpoints that advanced the redo LSN.");
   writer.add_counter("walshift_compactions_total", node.get_store().get_compaction_count(),
                      "Compactions of the row store.");
+  writer.add_gauge("walshift_compaction_pending_bytes",
+                   node.get_store().get_backlog().compaction_size,
+                   "The estimated bytes that compactions have yet to rewrite.");
+  writer.add_counter("walshift_table_written_bytes_total",
+                     node.get_store().get_background_write_size(),
+                     "What flushes and compactions have written.");
   const node::CacheWarmer& warmer = node.get_cache_warmer();
   writer.add_gauge("walshift_warming", warmer.is_warming(),
                    "1 until a standby has first loaded the primary's working set.");
