@@ -2,6 +2,8 @@
 
 #include <rocksdb/sst_partitioner.h>
 
+#include <utility>
+
 namespace walshift::storage {
 namespace {
 
@@ -14,11 +16,13 @@ class TablePartitioner final : public rocksdb::SstPartitioner {
   const char* Name() const override { return kName; }
 
   rocksdb::PartitionerResult ShouldPartition(const rocksdb::PartitionerRequest& request) override {
-    return request.current_output_file_size >= min_file_size_ &&
-                   get_table_prefix(request.prev_user_key->ToStringView()) !=
-                       get_table_prefix(request.current_user_key->ToStringView())
-               ? rocksdb::kRequired
-               : rocksdb::kNotRequired;
+    // RocksDB can also end a file by itself.
+    is_shared_ &= request.current_output_file_size >= file_size_;
+    file_size_ = request.current_output_file_size;
+    is_shared_ |= get_table_prefix(request.prev_user_key->ToStringView()) !=
+                  get_table_prefix(request.current_user_key->ToStringView());
+    return file_size_ >= min_file_size_ && std::exchange(is_shared_, false) ? rocksdb::kRequired
+                                                                            : rocksdb::kNotRequired;
   }
 
   // A file of several tables is divided by its first real compaction.
@@ -26,6 +30,8 @@ class TablePartitioner final : public rocksdb::SstPartitioner {
 
  private:
   const uint64_t min_file_size_;
+  uint64_t file_size_ = 0;
+  bool is_shared_ = false;  // With the current key, the file would have several tables.
 };
 
 class TablePartitionerFactory final : public rocksdb::SstPartitionerFactory {

@@ -17,8 +17,8 @@ inline std::string_view get_table_prefix(std::string_view key) {
   return last == key.end() ? std::string_view() : std::string_view(key.begin(), last + 1);
 }
 
-// Makes compactions end a file of at least `min_file_size` bytes where the table prefix changes.
-// Smaller tables share files (journal/table-files.md).
+// Makes compactions end a file where the table prefix changes, or, if it is still smaller there, at
+// `min_file_size` bytes. So only small files have several tables (journal/table-files.md).
 std::shared_ptr<rocksdb::SstPartitionerFactory> make_table_partitioner_factory(
     uint64_t min_file_size);
 
