@@ -12,6 +12,7 @@
 #include "consensus/priority.h"
 #include "consensus/quorum.h"
 #include "consensus/replay_progress.h"
+#include "consensus/resignation_policy.h"
 #include "consensus/topology.h"
 #include "consensus/witness.h"
 
@@ -80,6 +81,8 @@ class Environment {
   virtual bool is_disk_full() const { return false; }
   virtual LinkQuality get_link_quality(NodeId /*peer_id*/) const { return LinkQuality::kUnknown; }
   virtual DiskReport get_disk_report() const { return {}; }
+  virtual CpuLoad get_cpu_load() const { return {}; }
+  virtual uint32_t get_cpu_limit_millicores() const { return UINT32_MAX; }
   virtual ReplayProgress get_replay_progress() const = 0;
   // Returns whether the caches lack much of the last primary's working set.
   virtual bool has_cold_caches() const { return false; }
@@ -211,6 +214,11 @@ class Consensus {
   bool is_removed() const { return is_removed_; }
   std::string_view get_election_cause() const { return election_cause_; }
 
+  // Returns why this node has resigned within the last minute, or an empty string.
+  std::string_view get_resignation_cause(TimePoint now) const {
+    return resignation_policy_.get_resignation_cause(now);
+  }
+
   // Returns the fault that this node's latest check as a primary found, or an empty string.
   std::string_view get_stall_cause() const;
 
@@ -237,6 +245,7 @@ class Consensus {
     TimePoint deadline = kNever;
     bool is_log_closed = false;
     bool is_requested = false;  // There is time for prepare_transfer.
+    bool is_forced = false;     // It proceeds even if the log does not reach the successor.
   };
 
   // Why the primary seeks a successor, in order of precedence.
@@ -353,13 +362,20 @@ class Consensus {
   bool is_better_successor(const Acknowledgment& report, const Acknowledgment& other) const;
   NodeId choose_successor(TimePoint now) const;
   void begin_transfer_if_needed(TimePoint now);
+  void begin_resignation_if_needed(TimePoint now);
   void defer_saving_if_degraded(TimePoint now);
   void expire_save_deferral(TimePoint now);
+
+  // fitness.cc
+  void process_message(MemberState& sender, const Ping& ping, TimePoint now);
+  void process_message(MemberState& sender, const Pong& pong, TimePoint now) const;
+  void update_fitness(const Heartbeat& heartbeat, TimePoint now);
 
   // standby.cc
   void process_message(MemberState& sender, const Heartbeat& heartbeat, TimePoint now);
   void process_message(MemberState& sender, const Resignation& resignation, TimePoint now);
   bool try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat, TimePoint now);
+  void record_heartbeat(const Heartbeat& heartbeat);
   void send_acknowledgment();
   bool is_fit_to_lead() const;
 
@@ -426,6 +442,11 @@ class Consensus {
   bool has_slow_reads_ = false;
   bool is_disk_degraded_ = false;
   Degradation degradation_ = Degradation::kNone;
+  ResignationPolicy resignation_policy_{membership_, members_, configuration_.node_id,
+                                        configuration_.heartbeat_interval,
+                                        configuration_.election_timeout};
+  Fitness fitness_;
+  Lsn insert_lsn_at_heartbeat_ = kInvalidLsn;
   Duration lossy_link_duration_{};
   bool has_lossless_links_ = false;
   bool has_lossy_primary_link_ = false;

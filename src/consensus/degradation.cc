@@ -121,6 +121,8 @@ void Consensus::update_degradation(TimePoint now) {
   update_read_stall(now);
   compare_syncs(now);
   update_takeover_delay();
+  resignation_policy_.add_sample({now, environment_.get_insert_position().lsn, commit_lsn_,
+                                  now < lease_expiry_, environment_.get_cpu_load()});
   const bool is_takeover_slow = takeover_delay_ >= configuration_.election_timeout;
   was_elected_with_full_disk_ &= environment_.is_disk_full();
   lossy_link_duration_ =
@@ -171,6 +173,10 @@ bool Consensus::is_better_primary(const MemberState& peer, TimePoint now) const 
   const MemberState::Progress& progress = peer.progress;
   const Acknowledgment& report = progress.acknowledgment;
   const bool has_usable_disk = !report.has_slow_reads && !report.has_full_disk;
+  // Only a primary that cannot continue at all returns the role to a node that has resigned.
+  if (report.fitness.has_resigned && degradation_ > Degradation::kResignation) {
+    return false;
+  }
   switch (degradation_) {
     case Degradation::kNone:
       return false;
@@ -222,6 +228,34 @@ NodeId Consensus::choose_successor(TimePoint now) const {
     }
   }
   return successor == nullptr ? kNoNode : successor->id;
+}
+
+// An ordinary transfer needs the WAL to reach the successor within a lease, which is what an
+// impaired primary cannot achieve. So this closes the log at once.
+void Consensus::begin_resignation_if_needed(TimePoint now) {
+  const auto impairment = resignation_policy_.get_impairment();
+  if (impairment == ResignationPolicy::Impairment::kNone ||
+      (transfer_ && transfer_->is_log_closed)) {
+    return;
+  }
+  const MemberState* successor = nullptr;
+  for (const auto& [id, peer] : members_) {
+    const Acknowledgment& report = peer.progress.acknowledgment;
+    if (resignation_policy_.is_successor(peer, impairment, now) && !report.has_full_disk &&
+        (successor == nullptr || is_better_successor(report, successor->progress.acknowledgment))) {
+      successor = &peer;
+    }
+  }
+  if (successor == nullptr) {
+    return;
+  }
+  resignation_policy_.record_resignation(now);
+  environment_.end_term();
+  transfer_ = {.successor_id = successor->id,
+               .target_lsn = environment_.get_insert_position().lsn,
+               .deadline = now + get_lease_duration(),
+               .is_log_closed = true,
+               .is_forced = true};
 }
 
 void Consensus::begin_transfer_if_needed(TimePoint now) {

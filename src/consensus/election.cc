@@ -13,15 +13,18 @@ void Consensus::schedule_election(TimePoint earliest_time) {
   });
   const bool has_replay_backlog =
       commit_lsn_ > environment_.get_replay_progress().applied_lsn + kReplayLagMargin;
-  const int round = environment_.is_disk_full() || has_replay_backlog ? 2
-                    : has_cold_caches_                                ? 1
-                                                                      : 0;
+  const int round = environment_.is_disk_full() || has_replay_backlog ||
+                            resignation_policy_.has_resigned(earliest_time)
+                        ? 2
+                    : has_cold_caches_ ? 1
+                                       : 0;
   const auto rank =
       earlier_count +
       round * std::ranges::count_if(membership_.members, std::not_fn(&Member::is_non_voter));
-  timer_deadline_ = std::max(earliest_time, primary_timeout_at_) +
-                    (membership_.has_voter(node_id) ? rank * configuration_.heartbeat_interval / 10
-                                                    : get_lease_duration());
+  timer_deadline_ =
+      std::max({earliest_time, primary_timeout_at_, resignation_policy_.get_earliest_candidacy()}) +
+      (membership_.has_voter(node_id) ? rank * configuration_.heartbeat_interval / 10
+                                      : get_lease_duration());
 }
 
 void Consensus::handle_state_saved(Duration sync_duration, TimePoint now) {

@@ -32,6 +32,10 @@ struct MemberState {
   TimePoint pre_vote_requested_at = kNever;
   TimePoint vote_requested_at = kNever;
 
+  // The latest reply to this node's pings.
+  TimePoint pong_received_at = kNever;
+  bool was_pong_prompt = false;
+
   // Maintained by the primary, for its term.
   struct Progress {
     Acknowledgment acknowledgment;

@@ -87,11 +87,13 @@ struct Heartbeat {
   std::string primary_name;
   std::string primary_address;
   bool has_full_disk = false;
+  bool is_impaired = false;  // Asks for the recipient's Fitness.
 
   auto get_fields() {
     return std::tie(term, sent_at, end_lsn, commit_lsn, is_commit_current, is_upstream_lagging,
                     history, codec::version_1::kSized, membership, durable_lsns, primary_name,
-                    primary_address, codec::kSinceVersion3, has_full_disk);
+                    primary_address, codec::kSinceVersion3, has_full_disk, codec::kSinceVersion4,
+                    is_impaired);
   }
 };
 
@@ -101,6 +103,28 @@ struct DiskReport {
   uint64_t usable_size = UINT64_MAX;  // For large transactions, in bytes.
 
   auto get_fields() { return std::tie(oldest_lsn, usable_size); }
+};
+
+// How the host has treated a node's process in the last seconds.
+struct CpuLoad {
+  bool is_starved = false;
+  uint32_t delay_percent = 0;    // The share of the time in which the process could not run.
+  uint32_t used_millicores = 0;  // Known only if delay_percent is above 0.
+};
+
+// Whether a standby would make the progress that its primary does not. All but has_resigned are
+// known only while the primary is impaired.
+struct Fitness {
+  bool has_resigned = false;        // Within the last minute.
+  bool can_elect = false;           // It has fast links to an election quorum without the primary.
+  bool is_waiting_for_wal = false;  // It has synced all that it has, and the rest does not arrive.
+  uint32_t cpu_delay_percent = 0;
+  uint32_t cpu_limit_millicores = 0;
+
+  auto get_fields() {
+    return std::tie(has_resigned, can_elect, is_waiting_for_wal, cpu_delay_percent,
+                    cpu_limit_millicores);
+  }
 };
 
 // A standby sends one for each heartbeat and each flush.
@@ -117,12 +141,13 @@ struct Acknowledgment {
   bool has_lossless_links = false;  // To the other standbys.
   DiskReport disk;
   bool has_cold_caches = false;
+  Fitness fitness;
 
   auto get_fields() {
     return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn,
                     codec::kSinceVersion2, has_slow_reads, codec::kSinceVersion3, has_full_disk,
                     has_lossy_primary_link, has_lossless_links, disk, codec::kSinceVersion4,
-                    has_cold_caches);
+                    has_cold_caches, fitness);
   }
 };
 
@@ -146,9 +171,26 @@ struct Removal {
   static auto get_fields() { return std::tie(); }
 };
 
+// Between standbys, to measure their round trip. Only a voter replies.
+struct Ping {
+  static constexpr FormatVersion kFirstVersion = kFormatVersion4;
+
+  TimePoint sent_at = kNever;
+
+  auto get_fields() { return std::tie(sent_at); }
+};
+
+struct Pong {
+  static constexpr FormatVersion kFirstVersion = kFormatVersion4;
+
+  TimePoint ping_sent_at = kNever;
+
+  auto get_fields() { return std::tie(ping_sent_at); }
+};
+
 // The index of an alternative is its wire tag.
 using Message = std::variant<Probe, ProbeReply, VoteRequest, VoteReply, Heartbeat, Acknowledgment,
-                             TransferRequest, Resignation, Removal>;
+                             TransferRequest, Resignation, Removal, Ping, Pong>;
 
 // Returns the oldest version that has the type of `message`.
 FormatVersion get_message_version(const Message& message);

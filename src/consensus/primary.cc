@@ -19,6 +19,7 @@ void Consensus::become_primary(TimePoint now) {
     member.progress = {.acknowledged_at = now, .sampled_at = now};
   }
   sync_sample_ = {};
+  resignation_policy_.begin_term();
   raise_cluster_version();
   if (membership_.version == 0) {
     // From now on, an edit of a configuration file cannot change a quorum.
@@ -66,6 +67,7 @@ void Consensus::run_primary_timer(TimePoint now) {
     update_lag(get_member(member.id).progress, now);
   }
   update_degradation(now);
+  begin_resignation_if_needed(now);
   begin_transfer_if_needed(now);
   send_heartbeats(now);
   continue_transfer(now);
@@ -93,7 +95,8 @@ void Consensus::send_heartbeats(TimePoint now) {
                       .membership = membership_,
                       .primary_name = get_own_member().name,
                       .primary_address = get_own_member().peer_address,
-                      .has_full_disk = environment_.is_disk_full()};
+                      .has_full_disk = environment_.is_disk_full(),
+                      .is_impaired = resignation_policy_.is_impaired()};
   for (const Member& member : membership_.members) {
     heartbeat.durable_lsns.push_back(get_member(member.id).durable_lsn);
   }
@@ -120,6 +123,7 @@ void Consensus::process_message(MemberState& sender, const Acknowledgment& ackno
   // A recovering peer counts here: it needs this primary in order to become a voter.
   sender.progress.acknowledged_at = now;
   evaluate_quorum(now);
+  begin_resignation_if_needed(now);  // A starved node has no recent reports at its next heartbeat.
   if (degradation_ == Degradation::kColdCaches) {
     begin_transfer_if_needed(now);  // By the next heartbeat, sessions would wait for this disk.
   }
@@ -153,6 +157,9 @@ void Consensus::evaluate_quorum(TimePoint now) {
                                         : confirmed_at + get_lease_duration() * 9 / 10;
   });
   if (lease_expiry > lease_expiry_) {
+    if (lease_expiry_ != kNever && now > lease_expiry_) {
+      resignation_policy_.record_lease_gap();
+    }
     lease_expiry_ = lease_expiry;
     environment_.publish_lease_expiry(lease_expiry);
   }
@@ -215,7 +222,10 @@ void Consensus::continue_transfer(TimePoint now) {
   if (is_successor_ready || now >= transfer_->deadline) {
     // A closed term cannot be reopened, so after a timeout this node succeeds itself.
     const Resignation resignation{
-        state_.term, is_successor_ready ? transfer_->successor_id : configuration_.node_id};
+        state_.term, is_successor_ready ? transfer_->successor_id
+                     : transfer_->is_forced
+                         ? resignation_policy_.find_electable_standby(transfer_->successor_id)
+                         : configuration_.node_id};
     if (is_successor_ready) {
       defer_saving_if_degraded(now);
     }

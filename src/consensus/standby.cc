@@ -31,18 +31,9 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   primary_timeout_at_ =
       sender.is_connected ? now + configuration_.election_timeout : granted_lease_expiry_;
   is_upstream_lagging_ = heartbeat.is_upstream_lagging;
-  is_primary_disk_full_ = heartbeat.has_full_disk;
   const bool is_fit = is_fit_to_lead();
-  are_commits_stalled_ =
-      heartbeat.commit_lsn == heartbeat_commit_lsn_ && heartbeat.commit_lsn < heartbeat_end_lsn_;
-  heartbeat_commit_lsn_ = heartbeat.commit_lsn;
-  heartbeat_end_lsn_ = heartbeat.end_lsn;
-  set_announced_membership(heartbeat.membership);
-  const std::vector<Member>& members = announced_membership_.members;
-  for (size_t index = 0; index < std::min(members.size(), heartbeat.durable_lsns.size()); ++index) {
-    get_member(members[index].id).record_durable_lsn(heartbeat.durable_lsns[index], heartbeat.term);
-  }
-  advance_commit_lsn(std::min(heartbeat.commit_lsn, environment_.get_insert_position().lsn));
+  update_fitness(heartbeat, now);
+  record_heartbeat(heartbeat);
 
   set_recovery_target(heartbeat.end_lsn);
   try_become_voter(now);
@@ -59,10 +50,25 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   }
 }
 
+void Consensus::record_heartbeat(const Heartbeat& heartbeat) {
+  is_primary_disk_full_ = heartbeat.has_full_disk;
+  are_commits_stalled_ =
+      heartbeat.commit_lsn == heartbeat_commit_lsn_ && heartbeat.commit_lsn < heartbeat_end_lsn_;
+  heartbeat_commit_lsn_ = heartbeat.commit_lsn;
+  heartbeat_end_lsn_ = heartbeat.end_lsn;
+  set_announced_membership(heartbeat.membership);
+  const std::vector<Member>& members = announced_membership_.members;
+  for (size_t index = 0; index < std::min(members.size(), heartbeat.durable_lsns.size()); ++index) {
+    get_member(members[index].id).record_durable_lsn(heartbeat.durable_lsns[index], heartbeat.term);
+  }
+  advance_commit_lsn(std::min(heartbeat.commit_lsn, environment_.get_insert_position().lsn));
+}
+
 // The node must have applied the commits of the previous heartbeat.
 bool Consensus::is_fit_to_lead() const {
   return is_voter_ && can_be_elected_ && !declines_leadership_ && !has_slow_reads_ &&
          !has_cold_caches_ && !has_lossy_primary_link_ && !environment_.is_disk_full() &&
+         !environment_.get_cpu_load().is_starved &&
          environment_.get_replay_progress().applied_lsn >= heartbeat_commit_lsn_;
 }
 
@@ -124,7 +130,7 @@ void Consensus::send_acknowledgment() {
       Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_source_id(),
                      is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_,
                      environment_.is_disk_full(), has_lossy_primary_link_, has_lossless_links_,
-                     environment_.get_disk_report(), has_cold_caches_});
+                     environment_.get_disk_report(), has_cold_caches_, fitness_});
 }
 
 void Consensus::request_leadership() {

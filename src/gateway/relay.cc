@@ -158,6 +158,7 @@ bool Relay::relay_bytes() {
         retry_time_ = make_deadline(kRetryInterval);
         return true;
       } else {
+        context_.check_fitness();
         deadline = attach();
       }
     }

@@ -20,6 +20,8 @@ struct RelayContext {
   ByteStore store_bytes;
   // Inside a node: throws the error that ends a session if that node has a local slot of this name.
   std::function<void(std::string_view)> check_slot_name = [](std::string_view) {};
+  // Inside a node: throws the error that ends a session if that node is unfit to relay it.
+  std::function<void()> check_fitness = [] {};
 
   // While this is set, the next session that is between transactions clears it and ends.
   std::atomic<bool> should_close_session = false;

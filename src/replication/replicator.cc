@@ -11,6 +11,7 @@
 #include "common/mutex.h"
 #include "replication/address_verifier.h"
 #include "replication/commit_file.h"
+#include "replication/cpu_monitor.h"
 #include "replication/failure_log.h"
 #include "replication/peer_network.h"
 #include "replication/problems.h"
@@ -126,6 +127,8 @@ class Replicator::Implementation final : private consensus::Environment {
   consensus::DiskReport get_disk_report() const override {
     return {oldest_lsn_, usable_disk_size_};
   }
+  consensus::CpuLoad get_cpu_load() const override { return cpu_monitor_.get_load(); }
+  uint32_t get_cpu_limit_millicores() const override { return read_cpu_limit_millicores(); }
   bool has_cold_caches() const override { return options_.has_cold_caches(); }
   consensus::ReplayProgress get_replay_progress() const override {
     return listener_.get_replay_progress();
@@ -459,6 +462,10 @@ class Replicator::Implementation final : private consensus::Environment {
         std::exchange(stall_cause_, cause) != cause && !cause.empty()) {
       log_warning("{}; a standby that is ahead will become the primary", cause);
     }
+    if (const std::string_view cause = consensus_.get_resignation_cause(get_monotonic_time());
+        std::exchange(resignation_cause_, cause) != cause && !cause.empty()) {
+      log_warning("resigning as the primary: {}", cause);
+    }
     const Leadership leadership{consensus_.get_term(), consensus_.get_primary_id(),
                                 consensus_.is_primary()};
     const NodeId upstream_id = consensus_.get_upstream_id();
@@ -516,6 +523,7 @@ class Replicator::Implementation final : private consensus::Environment {
     status_.upstream_id = upstream_id;
     status_.is_voter = consensus_.is_voter();
     status_.is_primary_disk_full = consensus_.is_primary_disk_full();
+    status_.has_resigned = !resignation_cause_.empty();
     status_.has_backlog = consensus_.has_backlog();
     status_.heartbeat_commit_lsn = consensus_.get_heartbeat_commit_lsn();
     for (PeerStatus& peer : status_.peers) {
@@ -657,6 +665,7 @@ class Replicator::Implementation final : private consensus::Environment {
   const std::unique_ptr<wal::RetentionHold> peer_hold_;
   std::map<NodeId, StreamProgress> sent_streams_;
   StreamPacer stream_pacer_;
+  CpuMonitor cpu_monitor_;
   runtime::EventLoop loop_{"replication"};
   runtime::Listener socket_listener_;
   WitnessFile witness_file_;
@@ -671,6 +680,7 @@ class Replicator::Implementation final : private consensus::Environment {
   Lsn handled_flush_lsn_ = kInvalidLsn;
   NodeId upstream_id_ = kNoNode;
   std::string_view stall_cause_;
+  std::string_view resignation_cause_;
   bool is_recovering_ = false;
   bool is_removed_ = false;
   bool is_own_address_verified_ = false;

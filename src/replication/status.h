@@ -77,7 +77,8 @@ struct Status {
   bool is_stream_stalled = false;  // One of the problems.
   std::vector<Problem> problems;
   bool is_primary_disk_full = false;
-  bool has_backlog = false;                // This standby has yet to receive WAL that is committed.
+  bool has_resigned = false;  // Within the last minute, because of its host or its network.
+  bool has_backlog = false;   // This standby has yet to receive WAL that is committed.
   Lsn heartbeat_commit_lsn = kInvalidLsn;  // The primary's, by its latest heartbeat.
   StreamProgress received_stream;
 };

@@ -8,8 +8,8 @@ from pathlib import Path
 from harness.cluster import RELEASE_BINARY
 from harness.postgres import DEBIAN_BINARY_DIRECTORY
 from harness.program import add_count_option, add_subcommand, run_program
-from tests.fault import maintenance, scenarios, soak, upgrade, zones
-from tests.fault.faults import EXPLICIT_FAULT_NAMES, FAULT_NAMES, ZONE_FAULT_NAMES
+from tests.fault import impairments, maintenance, scenarios, soak, upgrade, zones
+from tests.fault.faults import EXPLICIT_FAULT_NAMES, FAULT_NAMES, IMPAIRING_KINDS, ZONE_FAULT_NAMES
 from tests.fault.network import enter_private_namespaces
 
 
@@ -62,6 +62,12 @@ def parse_options():
     add_count_option(
         add_local_command("zone-loss", zones.run_zone_losses, 3, session_count=256, rate=10000),
         "--max-write-gap", 2000, "the limit in milliseconds, or 0 for none", 0)
+    impaired_primary = add_local_command("impaired-primary", impairments.run_impairments, 1,
+                                         session_count=64, rate=2000)
+    impaired_primary.add_argument("--kind", action="append", choices=IMPAIRING_KINDS,
+                                  help="inject only this kind of fault (repeatable)")
+    impaired_primary.add_argument("--time-limits", action=argparse.BooleanOptionalAction,
+                                  default=True, help="check the write gap and the throughput")
     upgrade_command = add_local_command("upgrade", upgrade.run_upgrade, session_count=16)
     upgrade_command.set_defaults(extended=True)
     upgrade_command.add_argument("--old-binary", type=Path, required=True,

@@ -90,6 +90,25 @@ def degrade_network(trial, targets, **ranges):
 
 
 @contextlib.contextmanager
+def starve_processes(trial, targets):
+    """Stops the targets for 0.4 s of each 0.5 s, which is too short for an election."""
+    is_finished = threading.Event()
+
+    def repeat_pauses():
+        while not is_finished.wait(0.1):
+            with pause_processes(trial, targets):
+                time.sleep(0.4)
+
+    thread = threading.Thread(target=repeat_pauses)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+@contextlib.contextmanager
 def set_process_fault(trial, targets, name, values):
     for node in targets:
         setattr(node.faults, name, trial.random.choice(values))
@@ -435,6 +454,9 @@ FAULTS = {
     "delay": (bind(degrade_network, max_delay=(0.02, 0.8)), ALL_TARGETS),
     "duplication": (bind(degrade_network, duplication_rate=(0.1, 1), max_delay=(0, 0.01)),
                     ["primary", "all"]),
+    "mtu_black_hole": (bind(degrade_network, max_packet_size=(1000, 1000)), []),
+    "long_round_trip": (bind(degrade_network, max_delay=(0.2, 0.2)), []),
+    "starvation": (starve_processes, []),
     "clock_jump": (bind(set_process_fault, name="clock_offset_seconds",
                         values=[-10**8, -3600, -5, 5, 3600, 10**8]), ["primary", "two", "all"]),
     "slow_disk": (bind(set_process_fault, name="sync_delay_ms", values=[50, 300, 5000]),
@@ -465,8 +487,9 @@ FAULTS |= {kind: (bind(scan_after_fault, inject=inject), targets)
            for kind, (inject, targets) in FAULTS.items() if kind.startswith("flip_")}
 FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for target in targets]
 # Not drawn at random, so that each seed keeps its sequence of faults.
-EXPLICIT_FAULT_NAMES = [f"{kind}:{role}" for kind in ("hung_disk", "flip_store_and_outage")
-                        for role in ROLES]
+IMPAIRING_KINDS = ["mtu_black_hole", "long_round_trip", "starvation"]
+EXPLICIT_FAULT_NAMES = [f"{kind}:{role}" for role in ROLES
+                        for kind in ("hung_disk", "flip_store_and_outage", *IMPAIRING_KINDS)]
 ZONE_FAULT_NAMES = [f"{kind}:zone_{zone}" for zone in sorted(set(ZONES))
                     for kind in ("kill", "pause", "partition", "outgoing_partition",
                                  "incoming_partition", "loss", "delay", "zone_loss")]

@@ -91,13 +91,14 @@ def drop_node_packets(node):
         set_neighbors("delete")
 
 
-def relay_packets(device, seed, loss_rate=0, duplication_rate=0, max_delay=0):
+def relay_packets(device, seed, loss_rate=0, duplication_rate=0, max_delay=0,
+                  max_packet_size=65536):
     generator, queue = random.Random(seed), []
     while True:
         timeout = max(0, queue[0][0] - time.monotonic()) if queue else None
         if select.select([device], [], [], timeout)[0]:
             packet = device.read(65536)
-            if generator.random() >= loss_rate:
+            if generator.random() >= loss_rate and len(packet) <= max_packet_size:
                 for _ in range(1 + (generator.random() < duplication_rate)):
                     delay = generator.uniform(0.8, 1) * max_delay
                     heapq.heappush(queue, (time.monotonic() + delay, packet))

@@ -8,6 +8,7 @@ import sys
 import pytest
 
 from harness.cluster import REPOSITORY
+from tests.fault.faults import IMPAIRING_KINDS
 from tests.releases import get_release_binary
 
 FAULT_GROUPS = {
@@ -58,6 +59,12 @@ def test_drills_keep_slots_and_connections(walshift_binary):
 
 def test_each_zone_can_be_isolated_and_destroyed(walshift_binary):
     run_scenario(walshift_binary, "zone-loss", "--count=1", "--warmup=1", "--max-write-gap=0")
+
+
+@pytest.mark.parametrize("kind", IMPAIRING_KINDS)
+def test_impaired_primary_is_replaced_once(walshift_binary, kind):
+    run_scenario(walshift_binary, "impaired-primary", f"--kind={kind}", "--warmup=1",
+                 "--no-time-limits")
 
 
 def test_stuck_consumers_block_nothing(walshift_binary):

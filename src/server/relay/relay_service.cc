@@ -72,13 +72,16 @@ RelayService::RelayService(const SettingService& settings, node::Node& node,
                      [this](uint64_t& position) {
                        return token_authority_.export_revocations(position);
                      }}),
-      relay_context_{router_, kPrimaryTimeout, [this] { return node_.get_writable_term() != 0; },
+      relay_context_{router_,
+                     kPrimaryTimeout,
+                     [this] { return node_.get_writable_term() != 0; },
                      std::bind_front(&RelayService::store_bytes, this),
                      [this](std::string_view slot_name) {
                        if (find_slot_scope(node_, slot_name) == slot::Scope::kLocal) {
                          throw make_foreign_slot_error();
                        }
-                     }},
+                     },
+                     std::bind_front(&RelayService::check_fitness, this)},
       revocation_file_(settings.get_configuration().data_directory, token_authority_, loop) {
   loop.spawn([this] { maintain_crash_notice(); });
   loop.spawn([this] { monitor_memory(); });
@@ -105,6 +108,15 @@ void RelayService::monitor_memory() {
     }
     term_change_count_.wait_for(change_count + 1,
                                 is_primary ? make_deadline(kInterval) : kNoDeadline);
+  }
+}
+
+// The fault that made this node resign would also stall the sessions that it relayed.
+void RelayService::check_fitness() const {
+  if (node_.get_replicator().get_status().has_resigned) {
+    throw Error(sql_state::kAdminShutdown,
+                "terminating connection because this node has resigned as the primary")
+        .with_hint("Connect to the new primary.");
   }
 }
 

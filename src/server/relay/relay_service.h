@@ -69,6 +69,7 @@ class RelayService {
  private:
   std::vector<std::string> list_member_addresses() const;
   gateway::StoredBytes store_bytes(std::string_view bytes);
+  void check_fitness() const;
   void end_replication_streams();
   [[noreturn]] void maintain_crash_notice();
   [[noreturn]] void monitor_memory();

@@ -324,6 +324,19 @@ void SimulatedCluster::reset_connections(NodeId id) {
   }
 }
 
+void SimulatedCluster::set_link_cut(NodeId id, NodeId peer_id, bool is_cut) {
+  for (const auto& link : {std::pair(id, peer_id), std::pair(peer_id, id)}) {
+    if (is_cut) {
+      blocked_links.insert(link);
+    } else {
+      blocked_links.erase(link);
+    }
+    if (std::optional<Consensus>& consensus = get_node(link.first).consensus) {
+      consensus->handle_connection_change(link.second, !is_cut, now_);
+    }
+  }
+}
+
 void SimulatedCluster::isolate_node(NodeId id) {
   for (const Node& peer : nodes_) {
     blocked_links.insert({{id, peer.id}, {peer.id, id}});
@@ -345,8 +358,11 @@ void SimulatedCluster::transmit(const Delivery& delivery) {
       blocked_links.contains({delivery.sender_id, delivery.recipient_id})) {
     return;
   }
+  const Duration link_delay =
+      std::max(get_node(delivery.sender_id).link_delay, get_node(delivery.recipient_id).link_delay);
   do {
-    deliveries_.emplace(now_ + 1ms * static_cast<int>(1 + random_() % max_delay_ms), delivery);
+    deliveries_.emplace(now_ + link_delay + 1ms * static_cast<int>(1 + random_() % max_delay_ms),
+                        delivery);
   } while (random_() % 100 < loss_percent);
 }
 
@@ -360,8 +376,8 @@ void SimulatedCluster::stream_records(Node& node) {
   const std::vector<Term>& terms = upstream.disk.record_terms;
   const size_t start_index = node.disk.record_terms.size();
   const wal::LogPosition start = node.get_insert_position();
-  if (!upstream.consensus || upstream.is_paused || start_index > terms.size() ||
-      upstream.disk.get_position(start_index) != start) {
+  if (!upstream.consensus || upstream.is_paused || upstream.drops_sent_wal ||
+      start_index > terms.size() || upstream.disk.get_position(start_index) != start) {
     return;
   }
   const size_t end_index = std::min(terms.size(), start_index + 1 + random_() % 20);

@@ -55,6 +55,8 @@ class SimulatedCluster {
     LinkQuality get_link_quality(NodeId peer_id) const override {
       return lossy_peer_ids.contains(peer_id) ? LinkQuality::kLossy : LinkQuality::kLossless;
     }
+    CpuLoad get_cpu_load() const override { return cpu_load; }
+    uint32_t get_cpu_limit_millicores() const override { return cpu_limit_millicores; }
     bool has_cold_caches() const override { return is_cold; }
     bool prepare_transfer() override { return !has_open_transactions; }
     void begin_term(Term term) override;
@@ -94,6 +96,10 @@ class SimulatedCluster {
     size_t save_count = 0;
     TimePoint read_started_at = kNoDeadline;
     bool is_cold = false;
+    CpuLoad cpu_load;
+    uint32_t cpu_limit_millicores = 4000;
+    bool drops_sent_wal = false;  // Its messages arrive, as in an MTU black hole.
+    Duration link_delay{};        // Of each of its links, in each direction.
     bool has_open_transactions = false;
     bool is_replay_stalled = false;
     bool is_replay_slow = false;  // Replay works, but the applied LSN stays.
@@ -141,6 +147,8 @@ class SimulatedCluster {
   void isolate_node(NodeId id);
   // They keep their links to each other.
   void isolate_nodes(const std::vector<NodeId>& ids);
+  // Blocks both directions and closes the connection, or reverts both.
+  void set_link_cut(NodeId id, NodeId peer_id, bool is_cut);
   // Tells the peers that their connections to the node have closed.
   void reset_connections(NodeId id);
   // Does nothing unless they were reset.
