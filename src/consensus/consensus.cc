@@ -90,7 +90,8 @@ void Consensus::handle_timer(TimePoint now) {
     run_primary_timer(now);
     return;
   }
-  if (now >= primary_timeout_at_) {
+  if (now >= primary_timeout_at_ &&
+      (forwarder_id_ == kNoNode || now >= forwarded_at_ + configuration_.election_timeout)) {
     primary_id_ = kNoNode;
   }
   load_membership();
@@ -175,6 +176,7 @@ void Consensus::observe_term(Term term, TimePoint now) {
   state_.term = term;
   state_.voted_for = kNoNode;
   primary_id_ = kNoNode;
+  forwarder_id_ = kNoNode;
   heartbeat_sent_at_ = kNever;
   recovery_target_lsn_.reset();
 }

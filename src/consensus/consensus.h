@@ -167,6 +167,13 @@ class Consensus {
   // Returns the node to stream WAL from, or kNoNode.
   NodeId get_upstream_id() const;
 
+  // Returns the standby through which this one follows a primary that it cannot reach, or kNoNode.
+  NodeId get_forwarder_id() const {
+    return primary_id_ == kNoNode || announced_membership_.find_member(forwarder_id_) == nullptr
+               ? kNoNode
+               : forwarder_id_;
+  }
+
   // Reports the node that stands in for that upstream, or kNoNode.
   void set_fallback_source(NodeId id) { fallback_source_id_ = id; }
 
@@ -371,6 +378,10 @@ class Consensus {
   void process_message(MemberState& sender, const Pong& pong, TimePoint now) const;
   void update_fitness(const Heartbeat& heartbeat, TimePoint now);
 
+  // forwarding.cc
+  void process_message(MemberState& sender, const ForwardedHeartbeat& message, TimePoint now);
+  void forward_heartbeat(const Heartbeat& heartbeat, TimePoint now);
+
   // standby.cc
   void process_message(MemberState& sender, const Heartbeat& heartbeat, TimePoint now);
   void process_message(MemberState& sender, const Resignation& resignation, TimePoint now);
@@ -461,6 +472,8 @@ class Consensus {
   bool are_commits_stalled_ = false;   // Between the last two heartbeats.
   bool is_primary_disk_full_ = false;  // By the latest heartbeat.
   NodeId fallback_source_id_ = kNoNode;
+  NodeId forwarder_id_ = kNoNode;
+  TimePoint forwarded_at_ = kNever;
   TimePoint heartbeat_sent_at_ = kNever;     // On the primary's clock.
   TimePoint granted_lease_expiry_ = kNever;  // Votes are refused until then.
   TimePoint primary_timeout_at_ = kNever;    // Pre-votes are refused until then.

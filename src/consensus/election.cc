@@ -117,6 +117,7 @@ void Consensus::process_message(MemberState& sender, const VoteReply& reply, Tim
 
 void Consensus::process_message(MemberState& sender, const VoteRequest& request, TimePoint now) {
   sender.reported_log_end = request.log_end;
+  sender.pre_vote_received_at = request.kind == VoteKind::kPreVote ? now : kNever;
   const bool is_granted =
       can_vote_for(request.log_end) && !is_in_conflicting_history(request.log_end) &&
       (request.kind == VoteKind::kPreVote ? decide_pre_vote(sender.id, request, now)

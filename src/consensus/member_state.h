@@ -27,6 +27,7 @@ struct MemberState {
 
   // From the member's latest request for a vote.
   std::optional<wal::LogPosition> reported_log_end;
+  TimePoint pre_vote_received_at = kNever;
 
   // When this node sent the latest request that the member granted.
   TimePoint pre_vote_requested_at = kNever;

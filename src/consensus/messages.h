@@ -188,9 +188,19 @@ struct Pong {
   auto get_fields() { return std::tie(ping_sent_at); }
 };
 
+// From a standby, to one that hears no primary.
+struct ForwardedHeartbeat {
+  static constexpr FormatVersion kFirstVersion = kFormatVersion4;
+
+  NodeId primary_id = kNoNode;
+  Heartbeat heartbeat;
+
+  auto get_fields() { return std::tie(primary_id, heartbeat); }
+};
+
 // The index of an alternative is its wire tag.
 using Message = std::variant<Probe, ProbeReply, VoteRequest, VoteReply, Heartbeat, Acknowledgment,
-                             TransferRequest, Resignation, Removal, Ping, Pong>;
+                             TransferRequest, Resignation, Removal, Ping, Pong, ForwardedHeartbeat>;
 
 // Returns the oldest version that has the type of `message`.
 FormatVersion get_message_version(const Message& message);

@@ -11,6 +11,7 @@ void Consensus::become_primary(TimePoint now) {
   become_voter();
   conflict_.reset();
   primary_id_ = configuration_.node_id;
+  forwarder_id_ = kNoNode;
   environment_.begin_term(state_.term);
   primary_history_ = environment_.get_term_history();
   primary_history_.clear_memberships();

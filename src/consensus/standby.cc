@@ -34,6 +34,8 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   const bool is_fit = is_fit_to_lead();
   update_fitness(heartbeat, now);
   record_heartbeat(heartbeat);
+  forwarder_id_ = kNoNode;
+  forward_heartbeat(heartbeat, now);
 
   set_recovery_target(heartbeat.end_lsn);
   try_become_voter(now);
@@ -142,6 +144,9 @@ void Consensus::request_leadership() {
 NodeId Consensus::get_upstream_id() const {
   if (primary_id_ == kNoNode || is_primary()) {
     return kNoNode;
+  }
+  if (get_forwarder_id() != kNoNode) {
+    return forwarder_id_;
   }
   const NodeId source_id = is_upstream_lagging_ ? kNoNode : get_topology().find_cascade_source();
   return source_id == kNoNode ? primary_id_ : source_id;

@@ -70,6 +70,8 @@ void validate_message(NodeId sender_id, const Message& message) {
   std::visit(validate_term, message);
   if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     validate_heartbeat(*heartbeat);
+  } else if (const auto* forwarded = std::get_if<ForwardedHeartbeat>(&message)) {
+    validate_message(forwarded->primary_id, forwarded->heartbeat);
   } else if (const auto* reply = std::get_if<ProbeReply>(&message)) {
     validate_membership(reply->membership);
   }

@@ -23,10 +23,10 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
   connection.set_max_message_size(LinkStream::kMaxFrameDataSize + 16);
   runtime::Transport& transport = connection.get_transport();
   TimePoint status_time = get_monotonic_time();
-  TimePoint input_time = status_time;
   for (bool is_readable = true;;) {
     task_->check_interrupts(runtime::Interrupts::kFatalOnly);
     const TimePoint now = get_monotonic_time();
+    const TimePoint input_time = get_input_time();
     const bool is_silent = now - input_time >= idle_timeout_.load();
     // After a pause of this process, input can be waiting although no event has reported it.
     is_readable |= is_silent;
@@ -34,11 +34,11 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
                         (std::exchange(is_readable, false) || connection.has_buffered_message());
          ++count) {
       if (const std::optional<protocol::Message> frame = connection.try_read_message()) {
+        input_time_.store(now, std::memory_order_relaxed);
         handle_frame(*frame, callbacks);
-        input_time = now;
       }
     }
-    if (is_silent && input_time != now) {
+    if (is_silent && get_input_time() != now) {
       throw Error(sql_state::kConnectionFailure, "{} has sent nothing for {} ms",
                   format_address(peer_address_), (now - input_time) / 1ms)
           .mark_fatal();

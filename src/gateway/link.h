@@ -35,6 +35,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   // The newest version that both ends have.
   FormatVersion get_version() const { return version_; }
+  TimePoint get_input_time() const { return input_time_.load(std::memory_order_relaxed); }
   bool has_streams() const;
   bool has_unsent_output() const;
 
@@ -76,6 +77,7 @@ class Link : public std::enable_shared_from_this<Link> {
   const FormatVersion version_;
   const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
   std::atomic<Duration> idle_timeout_ = kSilenceTimeout;
+  std::atomic<TimePoint> input_time_ = get_monotonic_time();  // Of the last frame.
   std::atomic<bool> is_status_requested_ = true;
 
   mutable AdaptiveMutex mutex_;  // Also guards the members of the streams.

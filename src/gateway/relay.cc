@@ -308,6 +308,11 @@ void Relay::detach() {
 
 // Returns when to call it again.
 TimePoint Relay::leave_superseded_node() {
+  if (route_->is_redundant.load(std::memory_order_relaxed) && !is_resuming_ &&
+      is_between_transactions() && can_move()) [[unlikely]] {
+    detach();
+    return kNoDeadline;
+  }
   const TimePoint superseded_time = route_->superseded_time;
   if (superseded_time == kNoDeadline || !can_move() || filter_.get_progress() != Progress::kNothing)
       [[likely]] {

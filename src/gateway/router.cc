@@ -18,6 +18,13 @@ constexpr Duration kElectionTimeout = 2s;
 // A deposed primary stops reporting its term within this time.
 constexpr Duration kStepDownTimeout = 3s;
 
+// A link that has missed four statuses may be cut.
+constexpr Duration kTunnelDelay = 4 * Link::kStatusInterval;
+
+bool is_silent(const Route& route) {
+  return get_monotonic_time() >= route.link->get_input_time() + kTunnelDelay;
+}
+
 }  // namespace
 
 void Router::start() {
@@ -27,6 +34,10 @@ void Router::start() {
 }
 
 void Router::maintain_links() {
+  {
+    const LockGuard guard(mutex_);
+    start_time_ = get_monotonic_time();
+  }
   while (true) {
     const uint64_t change_count = change_count_.get_lsn();
     const std::vector<std::string> configured_addresses = options_.list_addresses();
@@ -68,23 +79,54 @@ void Router::maintain_link(const std::string& address) {
   }
 }
 
-void Router::run_link(const std::string& address) {
+// The router may not know which of the unreachable members is the primary. The standby does.
+void Router::start_tunnels_unlocked(const std::string& standby_address) {
+  if (primary_ ? !is_silent(*primary_)
+               : get_monotonic_time() < std::max(start_time_, primary_loss_time_) + kTunnelDelay) {
+    return;
+  }
+  for (const std::string& address : addresses_) {
+    const auto entry = routes_.find(address);
+    if ((entry == routes_.end() || is_silent(*entry->second)) &&
+        tunnels_.emplace(standby_address, address).second) {
+      loop_.spawn([this, standby_address, address] { run_tunnel(standby_address, address); });
+    }
+  }
+}
+
+void Router::run_tunnel(const std::string& standby_address, const std::string& target_address) {
+  try {
+    run_link(standby_address, target_address);
+  } catch (const Error&) {
+    runtime::check_interrupts();  // maintain_link logs the failure of the direct link.
+  }
+  runtime::sleep_for(kRetryInterval);
+  const LockGuard guard(mutex_);
+  tunnels_.erase({standby_address, target_address});
+}
+
+void Router::run_link(const std::string& address, const std::string& tunnel_target) {
   const runtime::Address peer = runtime::parse_address(address);
   const auto tls = options_.get_tls();
-  if (!tls && !runtime::is_loopback_host(peer.host)) {
+  const runtime::Address target =
+      tunnel_target.empty() ? peer : runtime::parse_address(tunnel_target);
+  if (!tls && !(runtime::is_loopback_host(peer.host) && runtime::is_loopback_host(target.host))) {
     throw Error(sql_state::kInvalidAuthorizationSpecification,
                 "it is not a loopback address, so a certificate authority is required");
   }
   const TimePoint deadline = make_deadline(kConnectionTimeout);
   protocol::Connection connection(runtime::Socket::connect(loop_, peer, deadline));
-  const FormatVersion version = request_link(
-      connection, tls ? options_.security : protocol::LinkSecurity::kNone, tls.get(), deadline);
+  const FormatVersion version =
+      request_link(connection, tls ? options_.security : protocol::LinkSecurity::kNone, tls.get(),
+                   deadline, tunnel_target);
 
   const auto route = std::make_shared<Route>();
-  route->link = std::make_shared<Link>(peer, version);
+  route->link = std::make_shared<Link>(target, version);
+  route->is_tunnel = !tunnel_target.empty();
+  const std::string name = route->is_tunnel ? tunnel_target + " through " + address : address;
   const absl::Cleanup remove_route = [&] {
     const LockGuard guard(mutex_);
-    routes_.erase(address);
+    routes_.erase(name);
     select_primary_unlocked();
   };
   uint64_t status_position = 0;
@@ -94,7 +136,7 @@ void Router::run_link(const std::string& address) {
   };
   route->link->run(connection,
                    {.make_status = make_status, .handle_status = [&](std::string_view status) {
-                      handle_status(address, route, decode_status(status));
+                      handle_status(name, route, decode_status(status));
                     }});
 }
 
@@ -132,25 +174,64 @@ void Router::handle_status(const std::string& address, const std::shared_ptr<Rou
     primary_term_ = status.writable_term;
     log_info("relaying sessions to the primary of term {} at {}", primary_term_, address);
   }
+  has_changed |= update_bypasses_unlocked(*route);
   if (has_changed) {
+    const std::shared_ptr<Route> previous_primary = primary_;
     select_primary_unlocked();
+    if (route->is_tunnel && primary_ == route && previous_primary != route) {
+      log_warning("the primary is not reachable directly; relaying sessions to {}", address);
+    }
   }
+  if (!route->is_tunnel && status.has_primary && route->link->get_version() >= kFormatVersion4) {
+    start_tunnels_unlocked(address);
+  }
+  // Until a silent link is bypassed, the tunnel is about to replace it.
+  if (route->is_tunnel && route != primary_ && !route->link->has_streams() &&
+      (status.writable_term != primary_term_ || !primary_ || !is_silent(*primary_))) {
+    throw Error(sql_state::kConnectionFailure, "the tunnel to {} is no longer needed", address);
+  }
+}
+
+// Call it for each status on `route`. Returns whether a route has changed.
+bool Router::update_bypasses_unlocked(Route& route) {
+  const TimePoint now = get_monotonic_time();
+  if (now >= std::exchange(route.status_time, now) + kTunnelDelay) {
+    route.responsive_since = now;
+  }
+  bool has_changed = std::exchange(route.is_bypassed, false);
+  // After a pause of the primary or of this process, one route is the first to deliver again.
+  if (primary_term_ != 0 && route.writable_term == primary_term_ &&
+      now >= route.responsive_since + Link::kStatusInterval * 3 / 4) {
+    for (const auto& [name, other] : routes_) {
+      if (other->writable_term == primary_term_ && is_silent(*other)) {
+        has_changed |= !std::exchange(other->is_bypassed, true);
+      }
+    }
+  }
+  return has_changed;
 }
 
 void Router::select_primary_unlocked() {
   // Two addresses can lead to the same node.
   const auto is_primary = [this](const Route& route) REQUIRES(mutex_) {
-    return primary_term_ != 0 && route.writable_term == primary_term_;
+    return primary_term_ != 0 && route.writable_term == primary_term_ && !route.is_bypassed;
   };
-  if (std::exchange(primary_, nullptr)) {
+  const std::shared_ptr<Route> previous_primary = std::exchange(primary_, nullptr);
+  if (previous_primary) {
     primary_loss_time_ = get_monotonic_time();
   }
   for (const auto& [address, route] : routes_) {
-    if (is_primary(*route)) {
+    // A direct link is the best route, and then the tunnel that is in use.
+    if (is_primary(*route) &&
+        (!primary_ || !route->is_tunnel || (primary_->is_tunnel && route == previous_primary))) {
       primary_ = route;
     }
   }
   for (const auto& [address, route] : routes_) {
+    const bool is_redundant = route->is_tunnel && is_primary(*route) && route != primary_;
+    if (!route->is_redundant.exchange(is_redundant) && is_redundant) {
+      route->link->wake_streams();
+    }
     if (!primary_ || is_primary(*route)) {
       route->superseded_time = kNoDeadline;
       route->link->set_idle_timeout(Link::kSilenceTimeout);

@@ -28,6 +28,9 @@ struct RouterOptions {
 // A link, and what the node at its other end last reported.
 struct Route {
   std::shared_ptr<Link> link;
+  bool is_tunnel = false;  // The link leads through a standby.
+  // It is a tunnel to the primary, and a better route exists.
+  std::atomic<bool> is_redundant = false;
   std::atomic<Term> writable_term = 0;
   std::atomic<Lsn> applied_lsn = kInvalidLsn;
   std::atomic<bool> is_memory_exhausted = false;
@@ -37,9 +40,14 @@ struct Route {
   // The router's mutex guards these.
   bool has_primary = false;
   bool has_sent_addresses = false;
+  bool is_bypassed = false;  // It is silent, although another route to its node is not.
+  TimePoint status_time;
+  TimePoint responsive_since;
 };
 
-// Keeps a link to every member, so that a new primary can be used at once. Thread-safe.
+// Keeps a link to every member, so that a new primary can be used at once. If only the
+// standbys reach the primary, it opens a tunnel through one (journal/partial-partitions.md).
+// Thread-safe.
 class Router {
  public:
   // Stop `loop` before destroying the router.
@@ -74,7 +82,11 @@ class Router {
  private:
   [[noreturn]] void maintain_links();
   void maintain_link(const std::string& address);
-  [[noreturn]] void run_link(const std::string& address);
+  // With a `tunnel_target`, `address` is that of a standby.
+  [[noreturn]] void run_link(const std::string& address, const std::string& tunnel_target = {});
+  void run_tunnel(const std::string& standby_address, const std::string& target_address);
+  void start_tunnels_unlocked(const std::string& standby_address) REQUIRES(mutex_);
+  bool update_bypasses_unlocked(Route& route) REQUIRES(mutex_);
   void handle_status(const std::string& address, const std::shared_ptr<Route>& route,
                      const NodeStatus& status);
   void select_primary_unlocked() REQUIRES(mutex_);
@@ -93,6 +105,9 @@ class Router {
   // Those for which maintain_link is running.
   std::set<std::string> connector_addresses_ GUARDED_BY(mutex_);
   std::map<std::string, std::shared_ptr<Route>> routes_ GUARDED_BY(mutex_);
+  // The standby's and the target's address of each run_tunnel that is running.
+  std::set<std::pair<std::string, std::string>> tunnels_ GUARDED_BY(mutex_);
+  TimePoint start_time_ GUARDED_BY(mutex_);
   uint64_t system_identifier_ GUARDED_BY(mutex_) = 0;
   Term primary_term_ GUARDED_BY(mutex_) = 0;  // The highest writable term of the current history.
   std::shared_ptr<Route> primary_ GUARDED_BY(mutex_);

@@ -266,7 +266,8 @@ std::vector<Problem> Node::list_problems() const {
   const LockGuard lock(problem_mutex_);
   // Without a quorum every statement fails, including those of migrations and subscriptions.
   const bool has_quorum = std::ranges::count(problems, replication::describe_missing_quorum()) == 0;
-  for (const std::optional<Problem>& problem : {migration_problem_, subscription_problem_}) {
+  for (const std::optional<Problem>& problem :
+       {migration_problem_, subscription_problem_, relay_problem_}) {
     if (problem && has_quorum) {
       problems.push_back(*problem);
     }
@@ -298,6 +299,11 @@ void Node::set_migration_problem(std::optional<Problem> problem) {
 void Node::set_subscription_problem(std::optional<Problem> problem) {
   const LockGuard lock(problem_mutex_);
   subscription_problem_ = std::move(problem);
+}
+
+void Node::set_relay_problem(std::optional<Problem> problem) {
+  const LockGuard lock(problem_mutex_);
+  relay_problem_ = std::move(problem);
 }
 
 bool Node::has_recent_primary() const {

@@ -82,6 +82,8 @@ class Node final : private replication::Listener {
   void set_migration_problem(std::optional<Problem> problem);
   // The same for subscriptions.
   void set_subscription_problem(std::optional<Problem> problem);
+  // The same for relays.
+  void set_relay_problem(std::optional<Problem> problem);
 
   // Returns whether the node knows a primary, or has lost it more recently than a failover takes.
   bool has_recent_primary() const;
@@ -158,6 +160,7 @@ class Node final : private replication::Listener {
   mutable Mutex problem_mutex_;
   std::optional<Problem> migration_problem_ GUARDED_BY(problem_mutex_);
   std::optional<Problem> subscription_problem_ GUARDED_BY(problem_mutex_);
+  std::optional<Problem> relay_problem_ GUARDED_BY(problem_mutex_);
   std::atomic<uint64_t> won_election_count_ = 0;
   std::atomic<TimePoint> recent_primary_expiry_;  // kNoDeadline while a primary is known.
   wal::Wal wal_;

@@ -138,6 +138,7 @@ class Connection {
 
   // Input is decrypted as it arrives, so a wait for the socket's readiness also works with TLS.
   runtime::Transport& get_transport() { return *transport_; }
+  std::shared_ptr<runtime::Transport> share_transport() { return transport_; }
 
  private:
   static constexpr size_t kFlushThreshold = 64 << 10;

@@ -16,6 +16,7 @@ constexpr uint32_t kGssEncryptionRequestCode = 80877104;
 
 // Walshift's own requests. The low half is the newest format version of the sender.
 constexpr uint32_t kLinkRequestMajor = 0x574C;
+constexpr uint32_t kTunnelRequestMajor = 0x5754;
 constexpr uint32_t kResumeRequestMajor = 0x5752;
 constexpr uint32_t kCrashNoticeMajor = 0x5743;
 constexpr char kLinkAcceptance = 'L';
@@ -119,10 +120,17 @@ void write_request(std::string& output, const CrashNotice& notice) {
   write_packet(output, kCrashNoticeMajor << 16 | kNewestFormatVersion, notice.body);
 }
 
+void write_request(std::string& output, const LinkRequest& request) {
+  write_packet(output, kLinkRequestMajor << 16 | request.version,
+               static_cast<char>(request.security) + request.origin_host);
+}
+
 FormatVersion request_link(Connection& connection, LinkSecurity security,
-                           const runtime::TlsContext* tls, TimePoint deadline) {
-  write_packet(connection.get_output(), kLinkRequestMajor << 16 | kNewestFormatVersion,
-               std::string(1, static_cast<char>(security)));
+                           const runtime::TlsContext* tls, TimePoint deadline,
+                           const std::string& tunnel_target) {
+  const uint32_t major = tunnel_target.empty() ? kLinkRequestMajor : kTunnelRequestMajor;
+  write_packet(connection.get_output(), major << 16 | kNewestFormatVersion,
+               static_cast<char>(security) + tunnel_target);
   connection.flush(deadline);
   const Message reply = check_not_timed_out(connection.read_message(deadline));
   if (static_cast<char>(reply.type) != kLinkAcceptance) {
@@ -131,10 +139,11 @@ FormatVersion request_link(Connection& connection, LinkSecurity security,
   const auto node_version = MessageReader(reply.body).read_big_endian<FormatVersion>();
   // Members share one certificate, whose authority is their own.
   if (security != LinkSecurity::kNone) {
+    const runtime::Address address = tunnel_target.empty()
+                                         ? connection.get_transport().get_peer_address()
+                                         : runtime::parse_address(tunnel_target);
     connection.start_tls(*tls, deadline,
-                         security == LinkSecurity::kMemberCertificate
-                             ? ""
-                             : connection.get_transport().get_peer_address().host);
+                         security == LinkSecurity::kMemberCertificate ? "" : address.host);
   }
   return std::clamp(node_version, kFormatVersion2, kNewestFormatVersion);
 }
@@ -160,9 +169,19 @@ FirstRequest read_first_request(Connection& connection, const runtime::TlsContex
     if (code == kCancelRequestCode) {
       return CancelRequest{reader.read_big_endian<int32_t>(), std::string(reader.get_remaining())};
     }
-    if (code >> 16 == kLinkRequestMajor && !connection.is_encrypted()) {
-      return LinkRequest{reader.read_fixed<LinkSecurity>(),
-                         std::clamp(code & 0xFFFF, kFormatVersion2, kNewestFormatVersion)};
+    if ((code >> 16 == kLinkRequestMajor || code >> 16 == kTunnelRequestMajor) &&
+        !connection.is_encrypted()) {
+      LinkRequest link{reader.read_fixed<LinkSecurity>(),
+                       std::clamp(code & 0xFFFF, kFormatVersion2, kNewestFormatVersion)};
+      std::string address(reader.get_remaining());
+      if (code >> 16 == kTunnelRequestMajor) {
+        return TunnelRequest{std::move(link), std::move(address)};
+      }
+      if (!address.empty() && !runtime::is_ip_address(address)) {
+        throw Error(sql_state::kProtocolViolation, "the origin_host of a link is no IP address");
+      }
+      link.origin_host = std::move(address);
+      return link;
     }
     if (code >> 16 == kCrashNoticeMajor) {
       return CrashNotice{std::string(reader.get_remaining())};

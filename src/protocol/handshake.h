@@ -28,6 +28,13 @@ enum class LinkSecurity : uint8_t { kNone, kClientCertificate, kMemberCertificat
 struct LinkRequest {
   LinkSecurity security = LinkSecurity::kNone;
   FormatVersion version = kFormatVersion2;  // The newest that both ends have.
+  std::string origin_host;  // Of the relay, if a standby has sent the request for a tunnel.
+};
+
+// From a relay to a standby, from version 4: asks it to pass `link` on to its primary.
+struct TunnelRequest {
+  LinkRequest link;
+  std::string target_address;
 };
 
 // From a relay, on a stream of a link: continues a session.
@@ -40,8 +47,8 @@ struct CrashNotice {
   std::string body;
 };
 
-using FirstRequest =
-    std::variant<StartupRequest, CancelRequest, LinkRequest, ResumeRequest, CrashNotice>;
+using FirstRequest = std::variant<StartupRequest, CancelRequest, LinkRequest, TunnelRequest,
+                                  ResumeRequest, CrashNotice>;
 
 // Starts TLS on request unless `tls` is null, declines GSS encryption, and negotiates a later minor
 // protocol version down to 3.2.
@@ -51,13 +58,16 @@ FirstRequest read_first_request(Connection& connection, const runtime::TlsContex
 // Each appends the packet from which read_first_request returns `request`.
 void write_request(std::string& output, const StartupRequest& request);
 void write_request(std::string& output, const CancelRequest& request);
+void write_request(std::string& output, const LinkRequest& request);
 void write_request(std::string& output, const ResumeRequest& request);
 void write_request(std::string& output, const CrashNotice& notice);
 
 // The two ends of a link's handshake. `tls` is null if this end has no such certificate. The first
-// returns the newest version that both ends have, or throws the node's refusal.
+// returns the newest version that both ends have, or throws the node's refusal. With a
+// `tunnel_target`, the link leads through the peer of `connection` to that address.
 FormatVersion request_link(Connection& connection, LinkSecurity security,
-                           const runtime::TlsContext* tls, TimePoint deadline);
+                           const runtime::TlsContext* tls, TimePoint deadline,
+                           const std::string& tunnel_target = {});
 void accept_link(Connection& connection, const LinkRequest& request, const runtime::TlsContext* tls,
                  TimePoint deadline);
 

@@ -41,6 +41,14 @@ Problem describe_missing_quorum() {
           "members that are down, or wait until a standby has copied the data"};
 }
 
+Problem describe_unreachable_primary(std::string_view primary_name,
+                                     std::string_view forwarder_name) {
+  return {"primary_unreachable",
+          fmt::format("this node has no connection to the primary {}, and receives WAL through {}; "
+                      "it counts toward no commit until the network between them is repaired",
+                      primary_name, forwarder_name)};
+}
+
 Problem describe_stalled_stream(std::string_view cause) {
   return {"replication_stalled",
           fmt::format("no member sends the WAL that this node needs ({}); see the upstream's log, "

@@ -569,6 +569,10 @@ class Replicator::Implementation final : private consensus::Environment {
     if (stall_cause) {
       problems.push_back(describe_stalled_stream(*stall_cause));
     }
+    if (const NodeId id = consensus_.get_forwarder_id(); id != kNoNode) {
+      problems.push_back(describe_unreachable_primary(
+          get_member(options_, consensus_.get_primary_id()).name, get_member(options_, id).name));
+    }
     // A primary does not step down while standbys that cannot vote yet are in contact with it.
     const TimePoint now = get_monotonic_time();
     quorum_deadline_ = consensus_.is_primary() && now >= lease_expiry_.load()

@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "node/node.h"
 #include "protocol/handshake.h"
+#include "server/relay/tunnel.h"
 #include "server/session_runner.h"
 #include "sql/access/privileges.h"
 
@@ -179,8 +180,9 @@ bool handle_cancel_request(const ServerContext& server, const protocol::CancelRe
   return is_found;
 }
 
-void serve_connection(const ServerContext& server, protocol::Connection& connection,
-                      LinkState* link, runtime::HandshakeQueue& handshakes,
+void serve_connection(const ServerContext& server, runtime::EventLoop& loop,
+                      protocol::Connection& connection, LinkState* link,
+                      runtime::HandshakeQueue& handshakes,
                       const RelayService::StreamAcceptor& accept_stream) {
   const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
   const TimePoint deadline =
@@ -208,6 +210,10 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
   }
   if (const auto* request = std::get_if<protocol::LinkRequest>(&first_request); request && !link) {
     server.relay.serve_link(connection, *request, tls, deadline, handshake, accept_stream);
+  }
+  if (const auto* request = std::get_if<protocol::TunnelRequest>(&first_request);
+      request && !link) {
+    return serve_tunnel(server.node, loop, connection, *request, handshake);
   }
   if (const auto* request = std::get_if<protocol::ResumeRequest>(&first_request); request && link) {
     const SessionIdentity identity =
@@ -251,12 +257,13 @@ void serve_connection(const ServerContext& server, protocol::Connection& connect
 
 }  // namespace
 
-void serve_client(const ServerContext& server, std::shared_ptr<runtime::Transport> transport,
-                  LinkState* link, runtime::HandshakeQueue& handshakes,
+void serve_client(const ServerContext& server, runtime::EventLoop& loop,
+                  std::shared_ptr<runtime::Transport> transport, LinkState* link,
+                  runtime::HandshakeQueue& handshakes,
                   const RelayService::StreamAcceptor& accept_stream) {
   protocol::Connection connection(std::move(transport));
   try {
-    serve_connection(server, connection, link, handshakes, accept_stream);
+    serve_connection(server, loop, connection, link, handshakes, accept_stream);
   } catch (Error& error) {
     protocol::write_error(connection.get_output(), std::move(error).mark_fatal());
   }

@@ -9,8 +9,9 @@ struct ServerContext;
 
 // Serves one connection until it ends. `link` is set if `transport` is a stream of a relay's link.
 // If the connection becomes a link itself, `accept_stream` receives its streams.
-void serve_client(const ServerContext& server, std::shared_ptr<runtime::Transport> transport,
-                  LinkState* link, runtime::HandshakeQueue& handshakes,
+void serve_client(const ServerContext& server, runtime::EventLoop& loop,
+                  std::shared_ptr<runtime::Transport> transport, LinkState* link,
+                  runtime::HandshakeQueue& handshakes,
                   const RelayService::StreamAcceptor& accept_stream);
 
 }  // namespace walshift::server

@@ -64,7 +64,7 @@ void ClientListener::start_client(std::shared_ptr<runtime::Transport> transport,
     }
     const std::shared_ptr client = std::move(transport);
     const runtime::PeerMonitor::Entry monitor_entry(client_monitor_, *client);
-    serve_client(server_, client, link.get(), handshakes_,
+    serve_client(server_, session_loop_, client, link.get(), handshakes_,
                  std::bind_front(&ClientListener::start_client, this));
   });
 }

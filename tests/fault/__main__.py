@@ -8,7 +8,7 @@ from pathlib import Path
 from harness.cluster import RELEASE_BINARY
 from harness.postgres import DEBIAN_BINARY_DIRECTORY
 from harness.program import add_count_option, add_subcommand, run_program
-from tests.fault import impairments, maintenance, scenarios, soak, upgrade, zones
+from tests.fault import impairments, maintenance, partial_partitions, scenarios, soak, upgrade, zones
 from tests.fault.faults import EXPLICIT_FAULT_NAMES, FAULT_NAMES, IMPAIRING_KINDS, ZONE_FAULT_NAMES
 from tests.fault.network import enter_private_namespaces
 
@@ -66,8 +66,11 @@ def parse_options():
                                          session_count=64, rate=2000)
     impaired_primary.add_argument("--kind", action="append", choices=IMPAIRING_KINDS,
                                   help="inject only this kind of fault (repeatable)")
-    impaired_primary.add_argument("--time-limits", action=argparse.BooleanOptionalAction,
-                                  default=True, help="check the write gap and the throughput")
+    partitions = add_local_command("partial-partitions", partial_partitions.run_partial_partitions,
+                                   session_count=64, rate=2000)
+    for command in impaired_primary, partitions:
+        command.add_argument("--time-limits", action=argparse.BooleanOptionalAction, default=True,
+                             help="check the durations of the interruptions")
     upgrade_command = add_local_command("upgrade", upgrade.run_upgrade, session_count=16)
     upgrade_command.set_defaults(extended=True)
     upgrade_command.add_argument("--old-binary", type=Path, required=True,

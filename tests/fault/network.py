@@ -62,19 +62,24 @@ def create_namespace(name, address):
 
 
 @contextlib.contextmanager
-def add_rules(rules):
+def add_rules(rules, namespace=None):
     priority = next(RULE_PRIORITIES)
-    run_ip_commands(f"rule add priority {priority} {rule}" for rule in rules)
+    run_ip_commands([f"rule add priority {priority} {rule}" for rule in rules], namespace)
     try:
         yield
     finally:
-        run_ip_commands(f"rule delete priority {priority} {rule}" for rule in rules)
+        run_ip_commands([f"rule delete priority {priority} {rule}" for rule in rules], namespace)
 
 
 def drop_packets(links):
     """Silently drops the packets of each (source, target) pair of nodes. Clients reach all."""
     return add_rules([f"iif {source.name} to {target.address} blackhole"
                       for source, target in links])
+
+
+def drop_replies(node, port):
+    """Silently drops what `node` sends from `port` to the clients. Other nodes still reach it."""
+    return add_rules([f"to {ROUTER_ADDRESS} sport {port} blackhole"], node.name)
 
 
 @contextlib.contextmanager

@@ -67,6 +67,10 @@ def test_impaired_primary_is_replaced_once(walshift_binary, kind):
                  "--no-time-limits")
 
 
+def test_gateway_and_standby_route_around_a_cut_from_the_primary(walshift_binary):
+    run_scenario(walshift_binary, "partial-partitions", "--warmup=1", "--no-time-limits")
+
+
 def test_stuck_consumers_block_nothing(walshift_binary):
     run_scenario(walshift_binary, "stuck-consumers")
 

@@ -22,6 +22,8 @@ constexpr Duration kSwitchoverTimeout = 600ms;
 // How long a statement may continue after the node has stepped down. A partitioned node cannot
 // learn the outcome of a commit, and its clients must move on to the new primary.
 constexpr Duration kStatementTimeout = 5s;
+// A node that has resigned already knows that its network or its host is at fault.
+constexpr Duration kResignedStatementTimeout = 600ms;
 
 // How long a session may then take to send its error. A wait for a hung disk cannot be interrupted.
 constexpr Duration kDisconnectionTimeout = 1s;
@@ -134,7 +136,8 @@ void DemotionPolicy::handle_writable_term_change() {
 }
 
 void DemotionPolicy::end_demoted_sessions(Term demoted_term) {
-  runtime::sleep_for(kStatementTimeout);
+  runtime::sleep_for(node_.get_replicator().get_status().has_resigned ? kResignedStatementTimeout
+                                                                      : kStatementTimeout);
   const WallTime interrupt_time = get_wall_time();
   visit_demoted_sessions(demoted_term, [this](const SessionStatus& status) {
     if (status.is_committing || must_end(status)) {

@@ -1,6 +1,7 @@
 #include "server/relay/relay_service.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <fmt/format.h>
 
 #include "common/memory_budget.h"
 #include "common/resident_memory.h"
@@ -201,6 +202,9 @@ void RelayService::serve_link(protocol::Connection& connection,
   const absl::Cleanup remove_link = [&] {
     const LockGuard guard(mutex_);
     links_.erase(link.get());
+    if (tunnel_origins_.erase(link.get()) > 0) {
+      publish_tunnels_unlocked();
+    }
   };
   TimePoint address_time;
   TimePoint leadership_time;
@@ -212,6 +216,11 @@ void RelayService::serve_link(protocol::Connection& connection,
       handshake.end_handshake();
       address_time = make_deadline(kAddressInterval);
       status.addresses = list_member_addresses();
+      if (!request.origin_host.empty()) {
+        const LockGuard guard(mutex_);
+        tunnel_origins_[link.get()] = request.origin_host;
+        publish_tunnels_unlocked();
+      }
     }
     if (get_monotonic_time() >= leadership_time) {
       leadership_time = make_deadline(kAddressInterval);
@@ -235,6 +244,21 @@ void RelayService::serve_link(protocol::Connection& connection,
                            accept_stream(std::move(stream), state);
                          },
                          make_status, handle_status});
+}
+
+void RelayService::publish_tunnels_unlocked() {
+  if (tunnel_origins_.empty()) {
+    return node_.set_relay_problem(std::nullopt);
+  }
+  std::set<std::string_view> hosts;
+  for (const auto& [link, host] : tunnel_origins_) {
+    hosts.insert(host);
+  }
+  node_.set_relay_problem(
+      Problem{"gateway_cut_off",
+              fmt::format("sessions from {} reach this node through a standby, because the direct "
+                          "connection has failed; repair the network between them",
+                          fmt::join(hosts, ", "))});
 }
 
 void RelayService::close_sessions_gradually() {

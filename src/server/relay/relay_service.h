@@ -70,6 +70,7 @@ class RelayService {
   std::vector<std::string> list_member_addresses() const;
   gateway::StoredBytes store_bytes(std::string_view bytes);
   void check_fitness() const;
+  void publish_tunnels_unlocked() REQUIRES(mutex_);
   void end_replication_streams();
   [[noreturn]] void maintain_crash_notice();
   [[noreturn]] void monitor_memory();
@@ -90,6 +91,8 @@ class RelayService {
 
   Mutex mutex_;
   std::set<gateway::Link*> links_ GUARDED_BY(mutex_);
+  // The relay's host for each link that has had a login and leads through a standby.
+  std::map<gateway::Link*, std::string> tunnel_origins_ GUARDED_BY(mutex_);
 };
 
 // Returns the address at which other machines reach the node's client port.

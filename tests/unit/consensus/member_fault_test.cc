@@ -124,6 +124,9 @@ TEST(MemberFaultTest, DelayOfAPacedStreamIsNoBacklog) {
   cluster.run_for(1s);
   Consensus& consensus = *cluster.get_node(3).consensus;
   const SimulatedDisk& disk = cluster.get_node(3).disk;
+  // The heartbeat below declares all of these records committed.
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.get_node(1).committed_count >= disk.record_terms.size(); }, 1s));
   const Lsn end_lsn = disk.get_position(disk.record_terms.size()).lsn;
   Heartbeat heartbeat{.term = consensus.get_term(), .membership = consensus.get_membership()};
   heartbeat.history.add_term(heartbeat.term, SimulatedDisk::kFirstLsn);
