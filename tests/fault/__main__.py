@@ -8,7 +8,8 @@ from pathlib import Path
 from harness.cluster import RELEASE_BINARY
 from harness.postgres import DEBIAN_BINARY_DIRECTORY
 from harness.program import add_count_option, add_subcommand, run_program
-from tests.fault import impairments, maintenance, partial_partitions, scenarios, soak, upgrade, zones
+from tests.fault import (impairments, maintenance, partial_partitions, scenarios, soak, upgrade,
+                         zones)
 from tests.fault.faults import EXPLICIT_FAULT_NAMES, FAULT_NAMES, IMPAIRING_KINDS, ZONE_FAULT_NAMES
 from tests.fault.network import enter_private_namespaces
 
