@@ -17,6 +17,7 @@ namespace walshift::cli {
 namespace {
 
 constexpr Duration kTlsReloadInterval = 250ms;
+constexpr Duration kDrainTimeout = 10s;
 
 // A TLS context that follows its files, because a restart would end the gateway's sessions.
 class ReloadableTlsContext {
@@ -82,6 +83,11 @@ class ReloadableTlsContext {
   runtime::EventLoop loop_{"tls"};  // Its own thread, so that a slow disk delays no session.
 };
 
+runtime::Listener::Sharing get_sharing(const GatewayArguments& arguments) {
+  using enum runtime::Listener::Sharing;
+  return arguments.shares_port ? kJoin : kAllow;
+}
+
 gateway::GatewayOptions make_options(const GatewayArguments& arguments,
                                      const ReloadableTlsContext& client_tls,
                                      const ReloadableTlsContext& link_tls) {
@@ -90,7 +96,8 @@ gateway::GatewayOptions make_options(const GatewayArguments& arguments,
       .get_tls = [&client_tls] { return client_tls.get_context(); },
       .router = {[addresses = arguments.node_addresses] { return addresses; },
                  [&link_tls] { return link_tls.get_context(); }},
-      .thread_count = get_core_count()};
+      .thread_count = get_core_count(),
+      .sharing = get_sharing(arguments)};
   for (const std::string& address : arguments.node_addresses) {
     if (!runtime::is_loopback_host(runtime::parse_address(address).host) &&
         !link_tls.get_context()) {
@@ -135,6 +142,17 @@ server::HttpResponse answer_request(const gateway::RelayContext& context,
                                            : server::HttpResponse{503, "no primary\n"};
 }
 
+void drain_sessions(gateway::Gateway& gateway, const runtime::SignalSet& signals) {
+  gateway.begin_drain();
+  for (const TimePoint deadline = make_deadline(kDrainTimeout); !gateway.is_drained();) {
+    const int signal_number = signals.wait_for_signal(10ms);
+    if ((signal_number != 0 && signal_number != SIGHUP) || get_monotonic_time() >= deadline) {
+      return log_warning("ending {} sessions that have not drained",
+                         gateway.get_context().router.get_session_count());
+    }
+  }
+}
+
 }  // namespace
 
 void run_gateway(const GatewayArguments& arguments) {
@@ -148,11 +166,12 @@ void run_gateway(const GatewayArguments& arguments) {
     context.load_authorities(arguments.authority_path);
     return context;
   });
-  const gateway::Gateway gateway(make_options(arguments, client_tls, link_tls));
+  gateway::Gateway gateway(make_options(arguments, client_tls, link_tls));
   runtime::EventLoop http_loop("http");
   if (!arguments.http_address.empty()) {
     http_loop.spawn([&, listener = std::make_shared<runtime::Listener>(
-                            http_loop, runtime::parse_address(arguments.http_address))] {
+                            http_loop, runtime::parse_address(arguments.http_address),
+                            get_sharing(arguments))] {
       server::serve_http_requests(
           *listener, http_loop, nullptr,
           std::bind_front(answer_request, std::cref(gateway.get_context())));
@@ -170,6 +189,10 @@ void run_gateway(const GatewayArguments& arguments) {
     }
   }
   log_info("received signal {}; shutting down", signal_number);
+  if (signal_number == SIGTERM) {
+    http_loop.stop();
+    drain_sessions(gateway, signals);
+  }
 }
 
 }  // namespace walshift::cli

@@ -13,9 +13,10 @@ struct GatewayArguments {
   std::string certificate_path;
   std::string key_path;
   std::string http_address;
+  bool shares_port = false;
 };
 
-// Runs until SIGTERM or SIGINT.
+// Runs until SIGINT, or until the sessions have drained after SIGTERM.
 void run_gateway(const GatewayArguments& arguments);
 
 }  // namespace walshift::cli

@@ -1,5 +1,7 @@
 #include "gateway/gateway.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "protocol/backend_messages.h"
 
 namespace walshift::gateway {
@@ -22,27 +24,51 @@ const runtime::Address& check_listen_address(const GatewayOptions& options) {
 Gateway::Gateway(GatewayOptions options)
     : options_(std::move(options)),
       context_{router_, kPrimaryTimeout},
-      listener_(loop_, check_listen_address(options_)) {
+      listener_(std::in_place, loop_, check_listen_address(options_), options_.sharing) {
   loop_.set_max_thread_count(options_.thread_count);
   router_.start();
-  loop_.spawn([this] { accept_clients(); });
+  acceptor_ = loop_.spawn([this] { accept_clients(); });
   loop_.spawn([this] { client_monitor_.run(); });
 }
 
+void Gateway::begin_drain() {
+  context_.begin_drain();
+  acceptor_->interrupt(Error(sql_state::kAdminShutdown, "the gateway is draining").mark_fatal());
+}
+
 void Gateway::accept_clients() {
-  while (true) {
-    loop_.spawn(
-        [this, socket = std::make_shared<runtime::Socket>(listener_.accept(loop_))]() mutable {
-          protocol::Connection client(std::move(socket));
-          const runtime::PeerMonitor::Entry monitor_entry(client_monitor_, client.get_transport());
-          try {
-            serve_client(client);
-          } catch (Error& error) {
-            protocol::write_error(client.get_output(), std::move(error).mark_fatal());
-          }
-          client.end_output();
-        });
+  try {
+    while (true) {
+      start_client(listener_->accept(loop_));
+    }
+  } catch (const Error&) {
+    if (!context_.is_draining) {
+      throw;
+    }
+    // The interrupt of this task is permanent, so another one empties the queue.
+    loop_.spawn([this] {
+      while (listener_->has_queued_connection()) {
+        start_client(listener_->accept(loop_));
+      }
+      listener_.reset();
+      --client_count_;
+    });
   }
+}
+
+void Gateway::start_client(runtime::Socket socket) {
+  ++client_count_;
+  loop_.spawn([this, transport = std::make_shared<runtime::Socket>(std::move(socket))]() mutable {
+    const absl::Cleanup remove_client = [this] { --client_count_; };
+    protocol::Connection client(std::move(transport));
+    const runtime::PeerMonitor::Entry monitor_entry(client_monitor_, client.get_transport());
+    try {
+      serve_client(client);
+    } catch (Error& error) {
+      protocol::write_error(client.get_output(), std::move(error).mark_fatal());
+    }
+    client.end_output();
+  });
 }
 
 void Gateway::serve_client(protocol::Connection& client) {
@@ -59,6 +85,11 @@ void Gateway::serve_client(protocol::Connection& client) {
       !runtime::is_loopback_host(client.get_transport().get_peer_address().host)) {
     throw Error(sql_state::kInvalidAuthorizationSpecification, "the gateway requires TLS");
   }
+  const auto replication = startup_request->parameters.find("replication");
+  const size_t stream_count =
+      replication != startup_request->parameters.end() && replication->second == "database" ? 1 : 0;
+  client_count_ -= stream_count;
+  const absl::Cleanup restore_count = [&] { client_count_ += stream_count; };
   Relay(context_, client, *startup_request).run();
 }
 

@@ -11,6 +11,7 @@ struct GatewayOptions {
   TlsProvider get_tls;
   RouterOptions router;
   size_t thread_count = 1;
+  runtime::Listener::Sharing sharing = runtime::Listener::Sharing::kAllow;
 };
 
 // Accepts clients and relays their sessions to the primary. The destructor ends all sessions.
@@ -22,8 +23,15 @@ class Gateway {
 
   const RelayContext& get_context() const { return context_; }
 
+  // Stops listening, and ends each session once it is between transactions. Does not wait.
+  void begin_drain();
+
+  // Returns whether only replication connections remain, which resume from their slots.
+  bool is_drained() const { return client_count_ == 0; }
+
  private:
-  [[noreturn]] void accept_clients();
+  void accept_clients();
+  void start_client(runtime::Socket socket);
   void serve_client(protocol::Connection& client);
 
   const GatewayOptions options_;
@@ -31,7 +39,9 @@ class Gateway {
   runtime::EventLoop loop_{"gateway"};
   Router router_{loop_, options_.router};
   RelayContext context_;
-  runtime::Listener listener_;
+  std::optional<runtime::Listener> listener_;
+  std::shared_ptr<runtime::Task> acceptor_;
+  std::atomic<size_t> client_count_ = 1;  // Counts the listener too.
 };
 
 }  // namespace walshift::gateway

@@ -50,6 +50,15 @@ std::string read_error_cause(std::string_view input) {
 
 }  // namespace
 
+void RelayContext::begin_drain() {
+  is_draining = true;
+  runtime::WakeupList wakeups;
+  const LockGuard guard(mutex);
+  for (const auto& [process_id, relay] : relays) {
+    wakeups.add_task(relay->task_);
+  }
+}
+
 void RelayContext::cancel_request(const protocol::CancelRequest& request) {
   {
     runtime::WakeupList wakeups;
@@ -145,6 +154,11 @@ bool Relay::relay_bytes() {
     }
     if (is_between_transactions()) {
       context_.check_closure();
+      if (context_.is_draining.load(std::memory_order_relaxed)) [[unlikely]] {
+        client_.flush();
+        throw Error(sql_state::kAdminShutdown,
+                    "terminating connection because the gateway is stopping");
+      }
     }
     TimePoint deadline = stream_ ? leave_superseded_node() : kNoDeadline;
     std::optional<runtime::Watermark::Alarm> route_alarm;

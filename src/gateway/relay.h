@@ -35,6 +35,10 @@ struct RelayContext {
     }
   }
 
+  // From now on, every session ends when it is between transactions.
+  void begin_drain();
+  std::atomic<bool> is_draining = false;
+
   // Passes `request` to the nodes, and to its session's relay for a later resumption.
   void cancel_request(const protocol::CancelRequest& request);
 

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <csignal>
 #include <initializer_list>
+
+#include "common/clock.h"
 
 namespace walshift::runtime {
 
@@ -21,6 +24,12 @@ class SignalSet {
     int signal_number = 0;
     sigwait(&signals_, &signal_number);
     return signal_number;
+  }
+
+  // Returns 0 after `timeout`.
+  int wait_for_signal(Duration timeout) const {
+    const timespec time{.tv_sec = timeout / 1s, .tv_nsec = timeout % 1s / 1ns};
+    return std::max(0, sigtimedwait(&signals_, nullptr, &time));
   }
 
  private:

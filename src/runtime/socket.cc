@@ -253,18 +253,25 @@ bool Socket::needs_peer_probe() const {
 
 void Socket::shut_down() { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
 
-Listener::Listener(EventLoop& loop, const Address& address) {
+Listener::Listener(EventLoop& loop, const Address& address, Sharing sharing) {
   const Endpoint endpoint = resolve_address(address).front();
   const int descriptor = create_socket(endpoint);
   if (descriptor < 0) {
     throw_socket_error(get_errno(), "create a socket for", address);
   }
   set_option(descriptor, SOL_SOCKET, SO_REUSEADDR);
+  if (sharing == Sharing::kJoin) {
+    set_option(descriptor, SOL_SOCKET, SO_REUSEPORT);
+  }
   if (::bind(descriptor, endpoint.data(), endpoint.size()) < 0 ||
       ::listen(descriptor, SOMAXCONN) < 0) {
     const int code = get_errno();
     ::close(descriptor);
     throw_socket_error(code, "listen on", address);
+  }
+  // Only now, so that the bind has failed if another process listens there by mistake.
+  if (sharing == Sharing::kAllow) {
+    set_option(descriptor, SOL_SOCKET, SO_REUSEPORT);
   }
   descriptor_ = std::make_unique<PolledDescriptor>(loop.get_poller(), descriptor);
 }
@@ -296,6 +303,11 @@ Socket Listener::accept(EventLoop& target_loop) {
     // Typically EMFILE. The connection stays queued, so an immediate retry would spin.
     sleep_for(100ms, Interrupts::kFatalOnly);
   }
+}
+
+bool Listener::has_queued_connection() const {
+  pollfd request{.fd = descriptor_->get_number(), .events = POLLIN};
+  return ::poll(&request, 1, 0) > 0;
 }
 
 uint16_t Listener::get_port() const {

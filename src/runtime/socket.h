@@ -53,12 +53,21 @@ class Socket final : public Transport {
 // A listening TCP socket. Any thread may construct it; a coroutine of `loop` accepts.
 class Listener {
  public:
+  enum class Sharing {
+    kNone,
+    kAllow,  // A later listener of the same user may join the address.
+    kJoin,   // Also joins earlier listeners that allow it. Each gets a share of the connections.
+  };
+
   // Throws 55006 if `address` is in use.
-  Listener(EventLoop& loop, const Address& address);
+  Listener(EventLoop& loop, const Address& address, Sharing sharing = Sharing::kNone);
   ~Listener();
 
   // Waits for a connection, which will belong to `target_loop`.
   Socket accept(EventLoop& target_loop);
+
+  // Closing the listener resets such connections.
+  bool has_queued_connection() const;
 
   uint16_t get_port() const;
 
