@@ -36,7 +36,8 @@ transfer a minute.
   its longer log, and resigned again. It now stays if another node has resigned too, which gives fewer than four.
 - The first version required that the primary hears an election quorum of standbys. The simulator passed, and the real
   black hole had no successor after 10 s: one control connection had stalled too, and its TLS handshake could not be
-  repeated. The successor's own pings now vouch for standbys that the primary has lost.
+  repeated. The successor's own pings now vouch for standbys that the primary has lost. Counting them only once
+  their connections had closed, 1.2 s later, still gave a write gap of 3.17 s.
 - The election then took 1.9 s, but direct sessions wrote nothing for 7.0 s. They waited 5 s on the former primary
   for an outcome that it could not receive. A node that has resigned now waits 0.6 s, and relays no session.
 

@@ -15,10 +15,13 @@ void Consensus::update_fitness(const Heartbeat& heartbeat, TimePoint now) {
   for (const Member& member : membership_.members) {
     if (member.id != configuration_.node_id && member.id != primary_id_ && !member.is_non_voter()) {
       send_message(member.id, Ping{now});
+      TimePoint& unanswered_ping_at = get_member(member.id).unanswered_ping_at;
+      unanswered_ping_at = std::min(unanswered_ping_at, now);
     }
   }
   const auto has_fast_link = [&](const MemberState& peer) {
     return peer.id != primary_id_ && peer.is_connected && peer.was_pong_prompt &&
+           peer.unanswered_ping_at > now - configuration_.heartbeat_interval &&
            peer.pong_received_at > now - configuration_.election_timeout;
   };
   fitness_.can_elect = can_be_elected_ && !declines_leadership_ &&
@@ -39,6 +42,7 @@ void Consensus::process_message(MemberState& sender, const Ping& ping, TimePoint
 
 void Consensus::process_message(MemberState& sender, const Pong& pong, TimePoint now) const {
   sender.pong_received_at = now;
+  sender.unanswered_ping_at = kNoDeadline;
   sender.was_pong_prompt = pong.ping_sent_at > now - configuration_.heartbeat_interval;
 }
 

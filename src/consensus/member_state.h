@@ -36,6 +36,7 @@ struct MemberState {
   // The latest reply to this node's pings.
   TimePoint pong_received_at = kNever;
   bool was_pong_prompt = false;
+  TimePoint unanswered_ping_at = kNoDeadline;  // The first ping since that reply.
 
   // Maintained by the primary, for its term.
   struct Progress {

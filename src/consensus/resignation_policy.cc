@@ -82,10 +82,12 @@ bool ResignationPolicy::is_successor(const MemberState& peer, Impairment impairm
     return is_standby(states_.at(id)) &&
            states_.at(id).is_responsive_voter(now - 3 * heartbeat_interval_);
   };
-  // The fault can also break the primary's connections to standbys that `peer` still reaches.
+  // The fault can also silence standbys that `peer` still reaches. But after a pause of this
+  // process, a silent standby's report may only be unread.
   const auto could_acknowledge = [&](NodeId id) {
     return is_responsive(id) ? is_unaffected(states_.at(id), impairment)
-                             : id != own_id_ && !states_.at(id).is_connected;
+                             : id != own_id_ && (impairment != Impairment::kCpuStarvation ||
+                                                 !states_.at(id).is_connected);
   };
   if (!is_responsive(peer.id) || !report.fitness.can_elect || report.fitness.has_resigned ||
       !is_unaffected(peer, impairment) ||

@@ -55,12 +55,14 @@ TEST_P(ResignationTest, PrimaryWhoseWalDoesNotArriveResignsOnce) {
 }
 
 // A black hole also stops a control connection at its first large frame, and every TLS handshake.
-TEST_P(ResignationTest, OneConnectedStandbyIsEnoughToResign) {
+TEST_P(ResignationTest, OneResponsiveStandbyIsEnoughToResign) {
   first_node.drops_sent_wal = true;
   for (NodeId id = 2; id <= cluster.get_node_count(); ++id) {
-    cluster.set_link_cut(1, id, id != 3);
+    if (id != 3) {
+      cluster.blocked_links.insert({{1, id}, {id, 1}});
+    }
   }
-  EXPECT_TRUE(run_until_successor_commits(2800ms));
+  EXPECT_TRUE(run_until_successor_commits(2s));
 }
 
 TEST_P(ResignationTest, PrimaryThatCannotRenewItsLeaseResignsOnce) {
