@@ -1,6 +1,7 @@
 """Runs `walshift gateway`."""
 
 import contextlib
+import signal
 import subprocess
 import urllib.request
 from collections.abc import Iterator, Sequence
@@ -70,7 +71,7 @@ def start_gateway(cluster: Cluster, node_addresses: Sequence[str] = (),
             gateway.start()
             wait_until(gateway.is_healthy, "the gateway to reach a node")
             yield gateway
-            gateway.process.terminate()
+            gateway.process.send_signal(signal.SIGINT)  # SIGTERM would wait for open transactions.
             if gateway.process.wait() != 0:
                 raise OSError(f"the gateway failed:\n{gateway.log_path.read_text()}")
         finally:

@@ -44,11 +44,12 @@ transfer a minute.
 ## Results
 
 `python3 -m tests.fault impaired-primary --sessions 16 --rate 500 --warmup 4`, testing build, direct sessions that
-reconnect, on 32 cores with a load average of 60-100 from other work. One run each.
+reconnect, on 32 cores with a load average of 60-100 from other work. Three runs of the first fault, and one of
+each other.
 
 | Fault | Election | Write gap | 90% of the rate |
 |---|---|---|---|
-| Packets above 1,000 bytes dropped | MTU_RESULT |
+| Packets above 1,000 bytes dropped | 1.6 s | 2.17-2.25 s | 2.8-2.9 s |
 | Round trip of 320-400 ms | 2.4 s | 1.67 s | 3.8 s |
 | Stopped for 0.4 s of each 0.5 s | 3.3 s | 0.47 s | 5.5 s |
 

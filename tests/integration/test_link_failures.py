@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import signal
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -521,7 +522,7 @@ def stop_idle_gateway(session, gateway):
     with contextlib.suppress(TimeoutError):
         while chunk := session.socket.recv(1 << 20):
             output += chunk
-    gateway.process.terminate()
+    gateway.process.send_signal(signal.SIGINT)  # SIGTERM would wait for the request.
     session.socket.settimeout(30)
     while chunk := session.socket.recv(1 << 20):
         output += chunk
