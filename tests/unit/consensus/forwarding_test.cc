@@ -63,5 +63,38 @@ TEST_P(ForwardingTest, StandbyFollowsASuccessorThatItCannotReach) {
   EXPECT_EQ(cluster.find_primary(), successor_id);
 }
 
+// The simulator checks the safety properties at each step.
+TEST_P(ForwardingTest, RandomCutsAndImpairmentsLoseNoCommit) {
+  std::minstd_rand random(GetParam());
+  int forwarding_count = 0;
+  for (int step = 0; step < 150; ++step) {
+    SimulatedCluster::Node& node = cluster.get_node(1 + random() % 4);
+    node.is_paused = random() % 8 == 0;
+    node.drops_sent_wal = random() % 4 == 0;
+    node.link_delay = random() % 6 == 0 ? 200ms : 0ms;
+    if (random() % 6 == 0) {
+      cluster.crash_node(node.id);
+      cluster.start_node(node.id);
+    }
+    cluster.set_link_cut(node.id, 1 + (node.id + random() % 3) % 4, random() % 3 == 0);
+    cluster.run_for(1ms * static_cast<int>(random() % 2000));
+    for (const NodeId id : {1, 2, 3, 4}) {
+      const Consensus& consensus = *cluster.get_node(id).consensus;
+      forwarding_count += consensus.get_forwarder_id() == kNoNode ? 0 : 1;
+      ASSERT_FALSE(consensus.get_conflict()) << cluster.describe_nodes();
+    }
+  }
+  EXPECT_GT(forwarding_count, 0);
+  for (const NodeId id : {1, 2, 3, 4}) {
+    SimulatedCluster::Node& node = cluster.get_node(id);
+    node.is_paused = node.drops_sent_wal = false;
+    node.link_delay = 0ms;
+    for (NodeId peer_id = 1; peer_id < id; ++peer_id) {
+      cluster.set_link_cut(id, peer_id, false);
+    }
+  }
+  EXPECT_TRUE(cluster.run_until_commit(5s)) << cluster.describe_nodes();
+}
+
 }  // namespace
 }  // namespace walshift::consensus
