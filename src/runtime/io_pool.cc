@@ -1,3 +1,4 @@
+#include <array>
 #include <deque>
 #include <thread>
 #include <vector>
@@ -14,11 +15,19 @@ namespace walshift::runtime {
 namespace {
 
 // Starts threads on demand, unlike asio::thread_pool, so that an idle node has one while a busy
-// node can keep a deep disk queue.
+// node can keep a deep disk queue. Transactions and the other classes have separate limits, so that
+// a transaction's read never waits for a thread that a scan or a consumer has.
 class IoPool {
  public:
-  void submit(std::function<void()> job) {
+  void submit(std::function<void()> function) {
+    IoJob job{std::move(function), Task::get_current().get_effective_class()};
     UniqueLock lock(mutex_);
+    Lane& lane = get_lane(job.workload_class);
+    if (lane.active_count == kMaxActiveCount) {
+      lane.waiting_jobs.push_back(std::move(job));
+      return;
+    }
+    ++lane.active_count;
     jobs_.push_back(std::move(job));
     if (!idle_tasks_.empty()) {
       // The thread that ran last has warm caches, and the others can time out.
@@ -26,7 +35,7 @@ class IoPool {
       idle_tasks_.pop_back();
       lock.unlock();
       task->unpark();
-    } else if (thread_count_ < kMaxThreadCount) {
+    } else if (thread_count_ < 2 * kMaxActiveCount) {
       ++thread_count_;
       lock.unlock();
       start_thread();
@@ -34,8 +43,32 @@ class IoPool {
   }
 
  private:
-  static constexpr size_t kMaxThreadCount = 64;
+  static constexpr size_t kMaxActiveCount = 64;
   static constexpr Duration kIdleTimeout = 10s;
+
+  struct IoJob {
+    std::function<void()> function;
+    WorkloadClass workload_class = WorkloadClass::kTransaction;
+  };
+
+  struct Lane {
+    size_t active_count = 0;  // Its jobs that run or are in jobs_.
+    std::deque<IoJob> waiting_jobs;
+  };
+
+  Lane& get_lane(WorkloadClass workload_class) REQUIRES(mutex_) {
+    return lanes_[workload_class == WorkloadClass::kTransaction ? 0 : 1];
+  }
+
+  void end_job(WorkloadClass workload_class) REQUIRES(mutex_) {
+    Lane& lane = get_lane(workload_class);
+    if (lane.waiting_jobs.empty()) {
+      --lane.active_count;
+    } else {
+      jobs_.push_back(std::move(lane.waiting_jobs.front()));
+      lane.waiting_jobs.pop_front();
+    }
+  }
 
   // Must not throw: the job is queued, and refers to the stack of its submitter.
   void start_thread() {
@@ -54,21 +87,28 @@ class IoPool {
     const SignalStack signal_stack;
     const std::shared_ptr<Task> task = Task::get_current().shared_from_this();
     ++running_count_;
-    while (const std::function<void()> job = wait_for_job(task)) {
-      job();
+    std::optional<WorkloadClass> last_class;
+    while (const std::optional<IoJob> job = wait_for_job(task, last_class)) {
+      last_class = job->workload_class;
+      task->set_workload_class(job->workload_class);  // For the jobs that it submits.
+      job->function();
     }
   }
 
-  // Returns null if the thread must exit.
-  std::function<void()> wait_for_job(const std::shared_ptr<Task>& task) {
+  // Ends the thread's previous job, of `last_class`. Returns nullopt if the thread must exit.
+  std::optional<IoJob> wait_for_job(const std::shared_ptr<Task>& task,
+                                    std::optional<WorkloadClass> last_class) {
     TimePoint deadline = make_deadline(kIdleTimeout);
     UniqueLock lock(mutex_);
+    if (last_class) {
+      end_job(*last_class);
+    }
     while (jobs_.empty()) {
       if (get_monotonic_time() >= deadline) {
         if (running_count_ > 1) {
           --running_count_;
           --thread_count_;
-          return nullptr;
+          return std::nullopt;
         }
         deadline = kNoDeadline;  // A limit on threads could prevent a replacement.
       }
@@ -78,14 +118,15 @@ class IoPool {
       lock.lock();
       std::erase(idle_tasks_, task);
     }
-    std::function<void()> job = std::move(jobs_.front());
+    IoJob job = std::move(jobs_.front());
     jobs_.pop_front();
     return job;
   }
 
   // No system call runs under it: one wakeup at a time would limit the rate of disk reads.
   AdaptiveMutex mutex_;
-  std::deque<std::function<void()>> jobs_ GUARDED_BY(mutex_);
+  std::deque<IoJob> jobs_ GUARDED_BY(mutex_);
+  std::array<Lane, 2> lanes_ GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<Task>> idle_tasks_ GUARDED_BY(mutex_);
   size_t thread_count_ GUARDED_BY(mutex_) = 0;
   std::atomic<size_t> running_count_ = 0;  // Without the threads whose start may still fail.

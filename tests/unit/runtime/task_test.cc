@@ -67,6 +67,21 @@ TEST(Task, BlockingCallRunsOnAnotherThreadAndRethrows) {
   });
 }
 
+TEST(Task, BlockingCallOfATransactionPassesBackgroundWork) {
+  constexpr size_t kBackgroundCount = 200;  // More than the pool has threads.
+  Watermark watermark;
+  std::atomic<size_t> timeout_count = 0;
+  const TimePoint deadline = make_deadline(10s);
+  run_concurrently(kBackgroundCount + 1, [&](EventLoop&, size_t index) {
+    if (index == kBackgroundCount) {
+      return run_blocking([&] { watermark.advance_to(1); });
+    }
+    Task::get_current().set_workload_class(WorkloadClass::kBackground);
+    run_blocking([&] { timeout_count += watermark.wait_for(1, deadline) ? 0 : 1; });
+  });
+  EXPECT_EQ(timeout_count, 0U);
+}
+
 TEST(EventLoop, StopInterruptsWaitingCoroutines) {
   SqlState state;
   EventLoop loop("test");
