@@ -9,6 +9,7 @@
 #include "node/initialization_marker.h"
 #include "node/integrity_scanner.h"
 #include "node/quarantine.h"
+#include "node/successor_lag.h"
 #include "replication/problems.h"
 #include "replication/vote_file.h"
 #include "runtime/background_job.h"
@@ -192,6 +193,11 @@ void Node::start() {
   database_.set_commit_watermark(replicator_.get_commit_watermark());
   database_.set_lease_waiter(
       [this](Term term) { return replicator_.wait_for_lease() && get_writable_term() == term; });
+  database_.set_standby_lag_source([this] {
+    return compute_successor_lag(replicator_.get_status(),
+                                 database_.get_applied_watermark().get_history(),
+                                 get_monotonic_time());
+  });
   log_info("recovery starts at {}; the WAL ends at {}", format_lsn(initial_checkpoint_.redo_lsn),
            format_lsn(wal_.get_flush_watermark().get_lsn()));
   replayer_.emplace(initial_checkpoint_, wal_, replicator_.get_commit_watermark(), database_,

@@ -20,13 +20,7 @@ bool Committer::try_set_session_tag(std::string_view tag) {
 
 Lsn Committer::commit_writes() {
   visibility_.release_snapshot();
-  // A spill is admitted chunk by chunk, and a backfill before it locks rows.
-  if (WriteState* write_state = context_.find_write_state(); write_state != nullptr &&
-                                                             write_state->get_spill() == nullptr &&
-                                                             !write_state->is_backfill()) {
-    context_.get_primary_state().admit_write(write_state->get_write_set().get_memory_size());
-  }
-  const Lsn end_lsn = append_commit();
+  const Lsn end_lsn = admit_and_append_commit();
   if (end_lsn == kInvalidLsn) {
     if (const WriteState* write_state = context_.find_write_state();
         write_state != nullptr && write_state->has_writes_or_explicit_locks()) {
@@ -51,6 +45,20 @@ Lsn Committer::commit_writes() {
                                                                end_lsn);
     }
   }
+  return end_lsn;
+}
+
+Lsn Committer::admit_and_append_commit() {
+  WriteState* write_state = context_.find_write_state();
+  // A spill is admitted chunk by chunk, and a backfill before it locks rows.
+  if (write_state == nullptr || write_state->get_spill() != nullptr || write_state->is_backfill()) {
+    return append_commit();
+  }
+  const WriteSet& write_set = write_state->get_write_set();
+  ReplayAdmission::Ticket ticket = context_.get_primary_state().admit_write(
+      write_set.get_memory_size(), write_set.get_write_count());
+  const Lsn end_lsn = append_commit();
+  ticket.report_append(end_lsn);
   return end_lsn;
 }
 

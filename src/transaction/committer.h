@@ -18,6 +18,7 @@ class Committer {
   TimePoint get_append_time() const { return append_time_; }
 
  private:
+  Lsn admit_and_append_commit();
   Lsn append_commit();
   Lsn announce_and_append_commit();
   Lsn append_commit_record();

@@ -39,7 +39,8 @@ Database::Database(wal::Wal& wal, storage::Store& store, SpillOptions spill_opti
       spill_directory_(std::move(spill_options)),
       spill_compactor_(std::make_unique<SpillCompactor>()),
       applier_(make_applier(wal, store, catalog_history_)),
-      primary_state_(std::make_shared<PrimaryState>(0, wal, store, spill_directory_)) {
+      primary_state_(
+          std::make_shared<PrimaryState>(0, wal, store, spill_directory_, standby_lag_source_)) {
   replace_snapshot(applier_->get_stored_lsn());
 }
 
@@ -147,7 +148,8 @@ void Database::change_term(Term term) {
       history.get_entries(), get_state_as_applier().get_term(), {}, &wal::TermHistory::Entry::term);
   WALSHIFT_CHECK(next_term != history.get_entries().end());
   get_state_as_applier().end_term(next_term->start_lsn);
-  auto state = std::make_shared<PrimaryState>(term, wal_, store_, spill_directory_);
+  auto state =
+      std::make_shared<PrimaryState>(term, wal_, store_, spill_directory_, standby_lag_source_);
   const LockGuard guard(mutex_);
   primary_state_.swap(state);
 }

@@ -60,6 +60,11 @@ class Database {
   }
   bool wait_for_lease(Term term) const { return wait_for_lease_(term); }
 
+  // See StandbyLagSource. Call before the first transaction.
+  void set_standby_lag_source(std::function<Duration()> source) {
+    standby_lag_source_ = std::move(source);
+  }
+
   wal::Wal& get_wal() const { return wal_; }
   const storage::Store& get_store() const { return store_; }
 
@@ -156,6 +161,7 @@ class Database {
   runtime::Watermark applied_watermark_{kInvalidLsn, std::make_unique<runtime::LsnHistory>()};
   const runtime::Watermark* commit_watermark_ = &applied_watermark_;
   std::function<bool(Term)> wait_for_lease_ = [](Term) { return true; };
+  std::function<Duration()> standby_lag_source_ = [] { return Duration(); };
   std::atomic<uint64_t> catalog_version_ = 0;          // Of snapshot_.
   std::atomic<uint64_t> publications_id_ = 0;          // Of snapshot_.
   std::atomic<Lsn> chunked_commit_lsn_ = kInvalidLsn;  // Of the latest overlay so far.

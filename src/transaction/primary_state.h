@@ -18,8 +18,10 @@ namespace walshift::transaction {
 class PrimaryState : public TermLog {
  public:
   PrimaryState(Term term, wal::Wal& wal, const storage::Store& store,
-               SpillDirectory& spill_directory)
-      : TermLog(term, wal, store), spill_directory_(spill_directory), counters_(*this, store) {}
+               SpillDirectory& spill_directory, const StandbyLagSource& lag_source)
+      : TermLog(term, wal, store, lag_source),
+        spill_directory_(spill_directory),
+        counters_(*this, store) {}
 
   SpillDirectory& get_spill_directory() { return spill_directory_; }
   SpilledLocks& get_spilled_locks() { return spilled_locks_; }

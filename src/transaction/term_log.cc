@@ -39,11 +39,13 @@ void TermLog::mark_superseded(Lsn start_lsn) {
   term_end_lsn_ = std::min(term_end_lsn_.load(), start_lsn);
 }
 
-void TermLog::admit_write(size_t size) const {
-  if (size >= kMinBulkWriteSize) {
-    const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);
-    store_.admit_bulk_write(size);
+ReplayAdmission::Ticket TermLog::admit_write(size_t size, size_t key_count) {
+  if (size < kMinBulkWriteSize) [[likely]] {
+    return {};
   }
+  const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);
+  store_.admit_bulk_write(size);
+  return replay_admission_.admit_write(ReplayAdmission::estimate_cost(size, key_count));
 }
 
 }  // namespace walshift::transaction

@@ -4,6 +4,7 @@
 
 #include "runtime/wait.h"
 #include "storage/store.h"
+#include "transaction/replay_admission.h"
 #include "wal/wal.h"
 
 namespace walshift::transaction {
@@ -14,8 +15,8 @@ inline constexpr size_t kMinBulkWriteSize = size_t{32} << 10;
 // Appends the records of one term of a primary, and reports their outcome. Thread-safe.
 class TermLog {
  public:
-  TermLog(Term term, wal::Wal& wal, const storage::Store& store)
-      : term_(term), wal_(wal), store_(store) {}
+  TermLog(Term term, wal::Wal& wal, const storage::Store& store, const StandbyLagSource& lag_source)
+      : term_(term), wal_(wal), store_(store), replay_admission_(resolved_watermark_, lag_source) {}
 
   Term get_term() const { return term_; }
   wal::Wal& get_wal() { return wal_; }
@@ -36,9 +37,9 @@ class TermLog {
   // For the applier, before it applies the later term that starts at `start_lsn`.
   void mark_superseded(Lsn start_lsn);
 
-  // The one admission point. Delays a write of `size` bytes, if it is bulk work, so that the store
-  // never has to delay other commits. Call it before the append. Throws on an interrupt.
-  void admit_write(size_t size) const;
+  // The one admission point. Delays a write of `size` bytes, if it is bulk work, so that neither
+  // the store nor replay delays other commits. Call it before the append. Throws on an interrupt.
+  ReplayAdmission::Ticket admit_write(size_t size, size_t key_count);
 
  protected:
   // The records up to the watermark are published or, beyond the term's end, lost.
@@ -51,6 +52,7 @@ class TermLog {
   const storage::Store& store_;
   runtime::Watermark resolved_watermark_;
   std::atomic<Lsn> term_end_lsn_ = kMaxLsn;  // The start of the next term.
+  ReplayAdmission replay_admission_;
 };
 
 // Throws 40001.

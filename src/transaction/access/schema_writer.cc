@@ -74,7 +74,8 @@ std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& ta
                                                         const catalog::Index& index,
                                                         const std::string& first_key,
                                                         bool skips_conflicts) {
-  context_.get_primary_state().admit_write(kMaxChunkSize);  // Before it locks rows.
+  // Before it locks rows. Its steps run one at a time, so they need no ticket.
+  context_.get_primary_state().admit_write(kMaxChunkSize, kMaxChunkEntryCount);
   context_.get_write_state().begin_backfill();
   IndexEvaluator* evaluator = context_.get_options().index_evaluator;
   const auto scan = reader_.open_latest_scan(table, {.first_key = first_key});

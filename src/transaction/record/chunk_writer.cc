@@ -24,13 +24,14 @@ class ChunkWriter {
     Spill::Reader reader(spill);
     for (const Write* write = reader.read_next_write(); write != nullptr;) {
       std::string payload = wal::start_chunked_payload(begin_lsn_);
-      for (size_t count = 0; write != nullptr && count < kMaxChunkEntryCount &&
-                             (count == 0 || payload.size() < max_size);
+      size_t count = 0;
+      for (; write != nullptr && count < kMaxChunkEntryCount &&
+             (count == 0 || payload.size() < max_size);
            ++count) {
         append_entry(*write, reader.may_have_previous_write(), payload);
         write = reader.read_next_write();
       }
-      append_chunk(payload);
+      append_chunk(payload, count);
     }
   }
 
@@ -46,14 +47,15 @@ class ChunkWriter {
     }
   }
 
-  void append_chunk(std::string_view payload) {
+  void append_chunk(std::string_view payload, size_t entry_count) {
     while (unapplied_lsns_.size() >=
            std::clamp(adjacent_chunk_count_, kMaxUnappliedChunkCount, kMaxExclusiveChunkCount)) {
       state_.wait_until_visible(unapplied_lsns_.front());
       unapplied_lsns_.pop_front();
     }
     // A chunk of many small entries costs as much as a full one.
-    state_.admit_write(std::max(payload.size(), kMaxChunkSize));
+    ReplayAdmission::Ticket ticket =
+        state_.admit_write(std::max(payload.size(), kMaxChunkSize), entry_count);
     // The drain writes the staged mutations once more, when it is too late to abort.
     appended_size_ += payload.size();
     if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {
@@ -62,6 +64,7 @@ class ChunkWriter {
       checked_size_ = appended_size_;
     }
     const Lsn end_lsn = *state_.append_record(wal::RecordType::kChunk, payload);
+    ticket.report_append(end_lsn);
     const bool is_adjacent =
         !unapplied_lsns_.empty() &&
         end_lsn - unapplied_lsns_.back() == wal::kRecordHeaderSize + payload.size();
