@@ -160,8 +160,9 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   restrict_privileged_functions(engine.get_functions());
   TimeAccounting accounting;
   SubscriptionService subscriptions(*node, settings);
-  const ServerContext server{configuration, *node,      engine, sessions,
-                             settings,      accounting, *relay, subscriptions};
+  transaction::LockTable standby_locks;
+  const ServerContext server{configuration, *node,  engine,        sessions,     settings,
+                             accounting,    *relay, subscriptions, standby_locks};
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);

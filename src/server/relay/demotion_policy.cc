@@ -123,6 +123,14 @@ void DemotionPolicy::release_sessions() {
 
 void DemotionPolicy::handle_writable_term_change() {
   const Term demoted_term = last_writable_term_.exchange(node_.get_writable_term());
+  if (node_.get_writable_term() != 0) {
+    // The primary's lock table lacks the locks that the node granted as a standby.
+    sessions_.visit_sessions([](const SessionStatus& status) {
+      if (status.primary_term == 0 && status.may_hold_advisory_locks) {
+        status.task->interrupt(make_promotion_error());
+      }
+    });
+  }
   if (demoted_term == 0 || demoted_term == node_.get_writable_term()) {
     return;
   }

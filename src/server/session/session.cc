@@ -118,6 +118,9 @@ void Session::set_primary_term(Term term) {
   if (status_.primary_term != 0 && (!status_.is_replication || status_.may_hold_advisory_locks)) {
     throw can_move() ? make_lost_transaction_error() : make_demotion_error();
   }
+  if (status_.may_hold_advisory_locks) {
+    throw make_promotion_error();
+  }
   status_.primary_term = term;
   reported_settings_version_ = 0;  // For in_hot_standby.
 }

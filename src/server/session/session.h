@@ -40,6 +40,7 @@ struct ServerContext {
   TimeAccounting& accounting;
   RelayService& relay;
   SubscriptionService& subscriptions;
+  transaction::LockTable& standby_locks;  // The advisory locks of replication connections.
 };
 
 // What the client asked for in its startup packet.

@@ -110,6 +110,12 @@ Error make_lost_transaction_error() {
       .with_hint("Retry the transaction. The connection remains usable.");
 }
 
+Error make_promotion_error() {
+  return Error(sql_state::kAdminShutdown,
+               "terminating connection because the promotion of this node ends its advisory locks")
+      .mark_fatal();
+}
+
 Error make_demotion_error() {
   return Error(sql_state::kAdminShutdown,
                "terminating connection because this node is no longer the primary")

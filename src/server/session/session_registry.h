@@ -111,6 +111,7 @@ void terminate_session(const SessionStatus& status);
 
 // Returns the error that ends the SQL sessions of a former primary that cannot move.
 Error make_demotion_error();
+Error make_promotion_error();
 
 // Returns the 57014 of a cancel request.
 Error make_cancellation_error();

@@ -30,8 +30,12 @@ bool acquire_lock(const FunctionCall& call, const AdvisoryKey& key, bool should_
   Session& session = get_session(call.session);
   transaction::Transaction& transaction = session.get_transaction();
   const bool was_pinned = get_locks(call).has_session_locks();
-  if (!(is_session_lock ? get_locks(call).acquire_session_lock(transaction, key, should_wait)
-                        : AdvisoryLocks::acquire_transaction_lock(transaction, key, should_wait))) {
+  // A connector's lock only queues it for a slot, which by itself excludes those of other nodes.
+  transaction::LockTable* standby_table =
+      session.get_status().is_replication ? &session.get_server().standby_locks : nullptr;
+  if (!(is_session_lock
+            ? get_locks(call).acquire_session_lock(transaction, key, should_wait, standby_table)
+            : AdvisoryLocks::acquire_transaction_lock(transaction, key, should_wait))) {
     return false;
   }
   session.get_status().may_hold_advisory_locks = true;
@@ -41,9 +45,9 @@ bool acquire_lock(const FunctionCall& call, const AdvisoryKey& key, bool should_
       get_locks(call).release_session_lock(key);
     }
   };
+  const Term term = transaction.get_options().term;
   if (node::Node& node = session.get_node();
-      !node.get_replicator().wait_for_lease() ||
-      node.get_writable_term() != transaction.get_options().term) {
+      (term != 0 && !node.get_replicator().wait_for_lease()) || node.get_writable_term() != term) {
     throw make_lost_transaction_error();
   }
   std::move(release_new_lock).Cancel();

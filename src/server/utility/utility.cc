@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "server/session/session.h"
 #include "server/subscription/statements.h"
+#include "sql/parser/wait_statement.h"
 
 namespace walshift::server {
 namespace {
@@ -63,6 +64,7 @@ constexpr Utility kUtilities[] = {
     {"UnlistenStmt", execute_unlisten},
     {"VariableSetStmt", execute_set},
     {"VariableShowStmt", execute_show, describe_show},
+    {sql::kWaitStatementType, execute_wait, describe_wait},
 };
 
 }  // namespace

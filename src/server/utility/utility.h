@@ -30,6 +30,10 @@ CursorPtr execute_prepared(Session& session, const NodePtr& statement);
 std::optional<ResultColumns> describe_prepared(Session& session, const sql::Node& statement);
 CursorPtr execute_deallocate(Session& session, const NodePtr& statement);
 
+// wait_for_lsn.cc
+CursorPtr execute_wait(Session& session, const NodePtr& statement);
+std::optional<ResultColumns> describe_wait(Session& session, const sql::Node& statement);
+
 // copy_statement.cc
 CursorPtr execute_copy(Session& session, const NodePtr& statement);
 

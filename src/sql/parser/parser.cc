@@ -10,6 +10,7 @@
 
 #include "common/error.h"
 #include "sql/parser/lexer.h"
+#include "sql/parser/wait_statement.h"
 #include "sql/stack_guard.h"
 #include "types/input_memory.h"
 
@@ -116,6 +117,10 @@ class TreeBuilder {
     } else {
       build_scalar(element, node);
     }
+  }
+
+  static void restore_wait_statement(Node& entry) {
+    std::ranges::find(entry.children_, "stmt", &Node::field_name_)->type_ = kWaitStatementType;
   }
 
  private:
@@ -239,7 +244,8 @@ std::vector<Statement> parse_sql(std::string_view text) {
 }
 
 std::vector<Statement> parse_reserved_sql(std::string_view text) {
-  const simdjson::padded_string json = parse_to_json(text);
+  const WaitReplacement waits = replace_wait_statements(text);
+  const simdjson::padded_string json = parse_to_json(waits.offsets.empty() ? text : waits.text);
   thread_local simdjson::dom::parser reused_parser;
   simdjson::dom::parser temporary_parser;
   auto& parser = json.size() <= kMaxReusedJsonBytes ? reused_parser : temporary_parser;
@@ -260,12 +266,20 @@ std::vector<Statement> parse_reserved_sql(std::string_view text) {
   const TreeBuilder builder(text);
   const simdjson::dom::array entries = document["stmts"].get_array().value();
   std::vector<Statement> statements;
+  auto wait_offset = waits.offsets.begin();
   for (const simdjson::dom::element element : entries) {
     const auto owner = std::make_shared<Node>();
     builder.build_node(element, 0, *owner);
     const Node& entry = *owner;
     const size_t offset = entry["stmt_location"].get_integer();
     const size_t length = entry["stmt_len"] ? entry["stmt_len"].get_integer() : text.size();
+    if (wait_offset != waits.offsets.end() && *wait_offset < offset + length) {
+      if (!entry["stmt"].has_type("CopyStmt")) {
+        throw Error(sql_state::kSyntaxError, "WAIT FOR LSN must be a top-level statement");
+      }
+      TreeBuilder::restore_wait_statement(*owner);
+      ++wait_offset;
+    }
     statements.push_back(
         {{owner, &entry["stmt"]}, std::string(text.substr(offset, length)), offset});
   }

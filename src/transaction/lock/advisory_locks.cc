@@ -11,11 +11,14 @@ namespace {
 
 constexpr size_t kMaxSessionLockCount = 100'000;
 
-std::string make_lock_key(const Transaction& transaction, const AdvisoryKey& key) {
+void require_primary(const Transaction& transaction) {
   // A lock of one standby would exclude nobody on the primary or the other standbys.
   if (transaction.get_options().term == 0) {
     throw_unsupported("an advisory lock on a standby");
   }
+}
+
+std::string make_lock_key(const AdvisoryKey& key) {
   return make_system_key(SystemKey::kAdvisoryLock, key.number) + (key.is_pair ? '2' : '1');
 }
 
@@ -36,19 +39,23 @@ std::optional<AdvisoryKey> decode_advisory_key(const LockStatus& lock) {
 // different modes with the same conflicts.
 bool AdvisoryLocks::acquire_transaction_lock(Transaction& transaction, const AdvisoryKey& key,
                                              bool should_wait) {
-  const std::string lock_key = make_lock_key(transaction, key);
+  require_primary(transaction);
   return transaction.get_context().get_write_state().lock_advisory_key(
-      lock_key, key.is_shared ? LockMode::kRowShare : LockMode::kExclusive, should_wait,
+      make_lock_key(key), key.is_shared ? LockMode::kRowShare : LockMode::kExclusive, should_wait,
       transaction.get_context().get_lock_deadline());
 }
 
 bool AdvisoryLocks::acquire_session_lock(Transaction& transaction, const AdvisoryKey& key,
-                                         bool should_wait) {
-  const std::string lock_key = make_lock_key(transaction, key);
-  if (const auto& state = transaction.get_context().share_primary_state();
-      state != primary_state_) {
+                                         bool should_wait, LockTable* standby_table) {
+  std::shared_ptr<PrimaryState> state;
+  if (transaction.get_options().term != 0 || standby_table == nullptr) {
+    require_primary(transaction);
+    state = transaction.get_context().share_primary_state();
+  }
+  if (LockTable* table = state ? &state->get_lock_table() : standby_table; table != table_) {
     release_session_locks();
-    primary_state_ = state;
+    table_ = table;
+    primary_state_ = std::move(state);
   }
   SessionLock& lock = session_locks_[key];
   const absl::Cleanup erase_unless_held = [&] {
@@ -67,7 +74,7 @@ bool AdvisoryLocks::acquire_session_lock(Transaction& transaction, const Advisor
         .should_wait = should_wait,
         .deadline = transaction.get_context().get_lock_deadline(),
         .is_waiting = transaction.get_options().is_waiting_for_lock};
-    if (primary_state_->get_lock_table().acquire_lock(lock_key, lock.request, options).outcome ==
+    if (table_->acquire_lock(make_lock_key(key), lock.request, options).outcome ==
         LockTable::Outcome::kUnavailable) {
       return false;
     }
@@ -82,7 +89,7 @@ bool AdvisoryLocks::release_session_lock(const AdvisoryKey& key) {
     return false;
   }
   if (--lock->second.acquisition_count == 0) {
-    primary_state_->get_lock_table().release_lock(lock->second.request);
+    table_->release_lock(lock->second.request);
     session_locks_.erase(lock);
   }
   return true;
@@ -95,15 +102,16 @@ void AdvisoryLocks::release_session_locks() {
   // The next holder must see a commit for which this session has stopped waiting.
   using SessionLocks = decltype(session_locks_);
   const std::shared_ptr<SessionLocks> locks(
-      new SessionLocks,
-      [&table = primary_state_->get_lock_table(), owner = owner_](SessionLocks* unused_locks) {
+      new SessionLocks, [&table = *table_, owner = owner_](SessionLocks* unused_locks) {
         const std::unique_ptr<SessionLocks> released_locks(unused_locks);
         for (auto& [key, lock] : *released_locks) {
           table.release_lock(lock.request);
         }
       });
   locks->swap(session_locks_);
-  primary_state_->retain_session_locks(*owner_, locks);
+  if (primary_state_ != nullptr) {
+    primary_state_->retain_session_locks(*owner_, locks);
+  }
 }
 
 }  // namespace walshift::transaction

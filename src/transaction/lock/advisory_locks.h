@@ -23,7 +23,7 @@ struct AdvisoryKey {
 std::optional<AdvisoryKey> decode_advisory_key(const LockStatus& lock);
 
 // The advisory locks of one session. They are in the primary's lock table, so they take part in
-// deadlock detection and end with the term. Not thread-safe.
+// deadlock detection and end with the term, or else in a standby's own table. Not thread-safe.
 class AdvisoryLocks {
  public:
   ~AdvisoryLocks() { release_session_locks(); }
@@ -32,8 +32,10 @@ class AdvisoryLocks {
   const std::shared_ptr<LockOwner>& get_owner() const { return owner_; }
 
   // Both return false if the lock is taken and `should_wait` is false. They throw 0A000 on a
-  // standby. A session lock needs one release per acquisition, and ignores rollbacks.
-  bool acquire_session_lock(Transaction& transaction, const AdvisoryKey& key, bool should_wait);
+  // standby, unless `standby_table` is set; it must outlive this object. A session lock needs one
+  // release per acquisition, and ignores rollbacks.
+  bool acquire_session_lock(Transaction& transaction, const AdvisoryKey& key, bool should_wait,
+                            LockTable* standby_table = nullptr);
   static bool acquire_transaction_lock(Transaction& transaction, const AdvisoryKey& key,
                                        bool should_wait);
 
@@ -49,7 +51,8 @@ class AdvisoryLocks {
   };
 
   const std::shared_ptr<LockOwner> owner_ = std::make_shared<LockOwner>();
-  std::shared_ptr<PrimaryState> primary_state_;  // Has the lock table of `session_locks_`.
+  LockTable* table_ = nullptr;                   // Of `session_locks_`.
+  std::shared_ptr<PrimaryState> primary_state_;  // Owns `table_`. Null for a standby's table.
   std::map<AdvisoryKey, SessionLock> session_locks_;
 };
 
