@@ -113,6 +113,16 @@ groups:
         annotations:
           summary: "Slot {{ $labels.slot }} keeps rich mode on with no consumer. Resume or drop it."
 
+      # Unlike the rule above, it also covers a consumer that is connected but late or stuck. The
+      # minimum ignores a node that no longer learns of confirmations.
+      - alert: WalshiftSlotLagging
+        expr: |
+          (min by (cluster_name, system_identifier, slot) (walshift_slot_lag_seconds{scope!="local"})
+            or walshift_slot_lag_seconds{scope="local"}) > 5 * 60
+        labels: {severity: warning}
+        annotations:
+          summary: "The consumer of slot {{ $labels.slot }} is {{ $value | humanizeDuration }} behind."
+
       # Fires halfway to whichever limit comes first: WAL size, disk space or idle time.
       - alert: WalshiftSlotNearInvalidation
         expr: |

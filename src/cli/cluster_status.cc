@@ -42,16 +42,19 @@ std::unique_ptr<runtime::TlsContext> make_tls_context(const NodeLayout& node) {
   return context;
 }
 
-// Returns the node's GET /status, or an object with only the key "error".
+// Returns the node's response to GET `target`, or an object with only the key "error".
 Json fetch_report(runtime::EventLoop& loop, const server::Configuration& configuration,
-                  const runtime::TlsContext* tls) {
+                  const runtime::TlsContext* tls, const std::string& target) {
   try {
-    const server::HttpRequest request{"GET", "/status",
+    const server::HttpRequest request{"GET", target,
                                       server::make_monitoring_authorization(configuration)};
     const server::HttpResponse response = server::send_http_request(
         loop, configuration.http_address, tls, request, make_deadline(kStatusTimeout));
     if (response.status_code == 401) {
       return {{"error", kWrongTokenError}};
+    }
+    if (response.status_code == 404 && target != "/status") {
+      return {{"error", fmt::format("the node's version has no endpoint {}", target)}};
     }
     if (Json report = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
         report.is_object() && report["name"] == configuration.node_name &&
@@ -65,7 +68,7 @@ Json fetch_report(runtime::EventLoop& loop, const server::Configuration& configu
 }
 
 // Runs on one thread.
-std::vector<Json> fetch_node_entries(std::span<const NodeLayout> nodes) {
+std::vector<Json> fetch_node_entries(std::span<const NodeLayout> nodes, const std::string& target) {
   std::map<std::string, std::unique_ptr<runtime::TlsContext>> tls_contexts;
   std::vector<Json> entries(nodes.size());
   runtime::run_concurrently(nodes.size(), [&](runtime::EventLoop& loop, size_t index) {
@@ -75,13 +78,9 @@ std::vector<Json> fetch_node_entries(std::span<const NodeLayout> nodes) {
       tls = make_tls_context(node);
     }
     entries[index] = describe_node(node);
-    entries[index].update(fetch_report(loop, node.configuration, tls.get()));
+    entries[index].update(fetch_report(loop, node.configuration, tls.get(), target));
   });
   return entries;
-}
-
-Lsn get_applied_lsn(const Json& node) {
-  return parse_lsn(node.value("applied_lsn", "0/0")).value();
 }
 
 // Returns the names of the members that `nodes` report and do not include.
@@ -191,6 +190,10 @@ const Json& get_node_entry(const Json& status, const NodeLayout& node) {
   return *find_by_name(get_cluster_entry(status, node)["nodes"], node.configuration.node_name);
 }
 
+Lsn get_applied_lsn(const Json& node) {
+  return parse_lsn(node.value("applied_lsn", "0/0")).value();
+}
+
 bool has_problem(const Json& entry, std::string_view code) {
   return std::ranges::any_of(entry["problems"],
                              [&](const Json& problem) { return problem["code"] == code; });
@@ -210,14 +213,14 @@ server::HttpResponse send_node_request(const NodeLayout& node, const server::Htt
   return response;
 }
 
-Json fetch_status(const std::vector<NodeLayout>& nodes) {
+Json fetch_status(const std::vector<NodeLayout>& nodes, const std::string& target) {
   // The TLS handshakes of a large fleet need several cores.
   constexpr size_t kNodesPerThread = 128;
   std::vector<std::future<std::vector<Json>>> batches;
   for (size_t index = 0; index < nodes.size(); index += kNodesPerThread) {
     batches.push_back(std::async(
         std::launch::async, fetch_node_entries,
-        std::span(nodes).subspan(index, std::min(kNodesPerThread, nodes.size() - index))));
+        std::span(nodes).subspan(index, std::min(kNodesPerThread, nodes.size() - index)), target));
   }
   Json clusters = Json::array();
   auto node = nodes.begin();

@@ -27,6 +27,9 @@ const Json* find_by_name(const Json& entries, std::string_view name);
 const Json& get_node_entry(const Json& status, const NodeLayout& node);
 const Json& get_cluster_entry(const Json& status, const NodeLayout& node);
 
+// Returns kInvalidLsn for a node that is down.
+Lsn get_applied_lsn(const Json& node);
+
 // `entry` describes a node or a cluster.
 bool has_problem(const Json& entry, std::string_view code);
 
@@ -38,7 +41,7 @@ server::HttpResponse send_node_request(const NodeLayout& node, const server::Htt
                                        TimePoint deadline);
 
 // Queries `nodes` in parallel and returns the document that `cluster status --json` prints. A node
-// that does not answer in time has the role "down".
-Json fetch_status(const std::vector<NodeLayout>& nodes);
+// that does not answer in time has the role "down". The `target` /slots adds "slot_details".
+Json fetch_status(const std::vector<NodeLayout>& nodes, const std::string& target = "/status");
 
 }  // namespace walshift::cli

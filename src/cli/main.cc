@@ -15,6 +15,7 @@
 #include "cli/hosts_file.h"
 #include "cli/membership_commands.h"
 #include "cli/restore_commands.h"
+#include "cli/slot_report.h"
 #include "cli/status_report.h"
 #include "cli/wal_commands.h"
 #include "common/error.h"
@@ -222,6 +223,13 @@ void add_status_command(CLI::App& cluster, Arguments& arguments) {
   });
 }
 
+void add_slots_command(CLI::App& cluster, Arguments& arguments) {
+  CLI::App* slots =
+      add_cluster_command(cluster, arguments, "slots", "Show every slot, the worst lag first");
+  slots->add_flag("--json", arguments.as_json, "Print JSON");
+  slots->callback([&] { print_cluster_slots(arguments.path, arguments.as_json); });
+}
+
 void add_leadership_commands(CLI::App& cluster, Arguments& arguments) {
   CLI::App* switchover =
       add_cluster_command(cluster, arguments, "switchover", "Make a standby the primary");
@@ -325,6 +333,7 @@ void add_cluster_commands(CLI::App& app, Arguments& arguments) {
   CLI::App& cluster = *app.add_subcommand("cluster", "Manage clusters")->require_subcommand(1);
   add_lifecycle_commands(cluster, arguments);
   add_status_command(cluster, arguments);
+  add_slots_command(cluster, arguments);
   add_leadership_commands(cluster, arguments);
   add_membership_commands(cluster, arguments);
   add_credential_commands(cluster, arguments);

@@ -12,14 +12,6 @@ namespace {
 constexpr Duration kRefreshInterval = 2s;
 constexpr size_t kMaxPrintedSlotCount = 3;
 
-std::string format_cell(const Json& entry, const char* key) {
-  const Json value = entry.value(key, Json());
-  if (value.is_null()) {
-    return "-";
-  }
-  return value.is_string() ? value.get<std::string>() : value.dump();
-}
-
 // Returns why the node is down, its first problem, an unfinished upgrade, or the slots that keep
 // rich mode on.
 std::string format_detail(const Json& node) {
@@ -96,6 +88,14 @@ void print_fault_tolerance(const Json& clusters) {
 }
 
 }  // namespace
+
+std::string format_cell(const Json& entry, const char* key) {
+  const Json value = entry.value(key, Json());
+  if (value.is_null()) {
+    return "-";
+  }
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
 
 std::string format_problem(const Json& cluster, const Json& problem) {
   return fmt::format("{}{} has the problem {}: {}", format_cell(cluster, "name"),

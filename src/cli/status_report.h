@@ -4,6 +4,9 @@
 
 namespace walshift::cli {
 
+// Returns the value of `key` as text, or "-" if it is null or absent.
+std::string format_cell(const Json& entry, const char* key);
+
 // Returns a line for an element of the "problems" of `cluster`.
 std::string format_problem(const Json& cluster, const Json& problem);
 

@@ -12,6 +12,7 @@
 #include "common/memory_budget.h"
 #include "node/initialization_marker.h"
 #include "node/node.h"
+#include "node/slot_lag.h"
 #include "runtime/crash_report.h"
 #include "runtime/signals.h"
 #include "runtime/worker.h"
@@ -161,8 +162,9 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   TimeAccounting accounting;
   SubscriptionService subscriptions(*node, settings);
   transaction::LockTable standby_locks;
-  const ServerContext server{configuration, *node,  engine,        sessions,     settings,
-                             accounting,    *relay, subscriptions, standby_locks};
+  node::SlotLagMeter slot_lag_meter(node->get_wal());
+  const ServerContext server{configuration, *node,  engine,        sessions,      settings,
+                             accounting,    *relay, subscriptions, standby_locks, slot_lag_meter};
 
   const absl::Cleanup node_stopper = [&node] { node->stop(); };
   const ClientListener client_listener(server);

@@ -42,10 +42,11 @@ def test_wait_ends_when_the_wal_arrives(shared_cluster, mode, function):
     node = primary if mode == "primary_flush" else shared_cluster.get_standbys()[0]
     lsn = primary.fetch_value("SELECT pg_current_wal_lsn() + 50000")
     with ThreadPoolExecutor() as executor, node.connect() as connection:
+        connection.execute("SET statement_timeout = '60s'")
         wait = executor.submit(connection.execute, f"WAIT FOR LSN '{lsn}' WITH (MODE '{mode}');"
                                                    f"SELECT {function}() >= '{lsn}'")
         wait_for_statement(node, "WAIT")
-        primary.execute("SELECT pg_logical_emit_message(true, '', repeat('x', 50000))")
+        primary.execute(f"CREATE TABLE {mode} AS SELECT generate_series(1, 10000)")
         cursor = wait.result()
         assert cursor.fetchall() == [("success",)]
         assert cursor.nextset() and cursor.fetchall() == [(True,)]

@@ -86,6 +86,9 @@ tests:
       - {series: 'walshift_slot_inactive_seconds{cluster_name="failing", slot="lagging"}', values: "0"}
       - {series: 'walshift_slot_retained_wal_bytes{cluster_name="failing", slot="lagging"}', values: "60"}
       - {series: 'walshift_slot_safe_wal_bytes{cluster_name="failing", slot="lagging"}', values: "40"}
+      - {series: 'walshift_slot_lag_seconds{cluster_name="healthy", node_name="a", slot="current"}', values: "60"}
+      - {series: 'walshift_slot_lag_seconds{cluster_name="healthy", node_name="isolated", slot="current"}', values: "900"}
+      - {series: 'walshift_slot_lag_seconds{cluster_name="failing", slot="lagging"}', values: "301"}
       - {series: 'walshift_slot_invalidated{cluster_name="failing", slot="invalid"}', values: "1"}
     promql_expr_test:
       - expr: count by (alertname, slot) (ALERTS{alertstate="firing"})
@@ -94,6 +97,7 @@ tests:
           - {labels: '{alertname="WalshiftSlotInactive", slot="idle"}', value: 1}
           - {labels: '{alertname="WalshiftSlotNearInvalidation", slot="idle"}', value: 1}
           - {labels: '{alertname="WalshiftSlotNearInvalidation", slot="lagging"}', value: 1}
+          - {labels: '{alertname="WalshiftSlotLagging", slot="lagging"}', value: 1}
           - {labels: '{alertname="WalshiftSlotInvalidated", slot="invalid"}', value: 1}
 
   - name: clusters with equal names, of which the first has a switchover

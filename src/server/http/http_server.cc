@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "node/cache_warmer.h"
 #include "node/node.h"
+#include "node/slot_lag.h"
 #include "replication/problems.h"
 #include "server/http/credentials.h"
 #include "server/http/metrics.h"
@@ -29,6 +30,29 @@ std::vector<std::string> list_rich_mode_slots(node::Node& node) {
     }
   }
   return names;
+}
+
+nlohmann::json describe_slots(const ServerContext& server) {
+  node::SlotService& service = server.node.get_slot_service();
+  const Lsn lag_end_lsn = service.get_lag_end_lsn();
+  const std::vector<slot::Slot> slots = service.list_applied_slots();
+  const auto lags = server.slot_lag_meter.measure_lag_seconds(
+      slots, server.node.get_database().get_applied_watermark().get_lsn());
+  auto entries = nlohmann::json::array();
+  for (const slot::Slot& slot : slots) {
+    using Json = nlohmann::json;
+    const std::optional<double>& lag = lags[entries.size()];
+    const Lsn lag_size = lag_end_lsn - std::min(lag_end_lsn, slot.confirmed_lsn);
+    entries.push_back(
+        {{"name", slot.name},
+         {"scope", slot.scope == slot::Scope::kLocal ? "local" : "cluster"},
+         {"is_active", slot.is_active()},
+         {"lag_seconds", lag ? Json(*lag) : Json()},
+         {"lag_bytes", slot.needs_wal() ? Json(lag_size) : Json()},
+         {"invalidation_reason",
+          slot.is_valid() ? Json() : Json(get_invalidation_name(slot.invalidation))}});
+  }
+  return entries;
 }
 
 nlohmann::json describe_problems(const node::Node& node) {
@@ -106,14 +130,14 @@ HttpResponse HttpServer::read_resource(const HttpRequest& request) const {
     const nlohmann::json body = {{"role", node::get_role_name(node_.get_role())}};
     return {*is_passing ? 200U : 503U, body.dump(), "application/json"};
   }
-  if (target != "/status" && target != "/metrics") {
+  if (target != "/status" && target != "/slots" && target != "/metrics") {
     return {404, "no such endpoint"};
   }
   if (!are_secrets_equal(request.authorization, make_monitoring_authorization(configuration_))) {
     return {401, "send the contents of the cluster's file monitoring_token as a bearer token\n"};
   }
-  if (target == "/status") {
-    return report_status();
+  if (target != "/metrics") {
+    return report_status(/*includes_slot_details=*/target == "/slots");
   }
   HttpResponse response{.content_type = "text/plain; version=0.0.4; charset=utf-8"};
   runtime::run_blocking([&] { response.body = format_metrics(server_, tls_.get()); });
@@ -150,13 +174,13 @@ std::optional<bool> HttpServer::evaluate_health_check(std::string_view path) con
   return path == "/liveness" ? std::optional(true) : std::nullopt;
 }
 
-HttpResponse HttpServer::report_status() const {
+HttpResponse HttpServer::report_status(bool includes_slot_details) const {
   const replication::Status replication = node_.get_replicator().get_status();
   std::vector<std::string> slot_names = list_rich_mode_slots(node_);
   const size_t slot_count = slot_names.size();
   slot_names.resize(std::min(slot_count, kMaxReportedSlotCount));
   const CredentialDigests digests = server_.settings.get_snapshot()->credential_digests;
-  const nlohmann::json status = {
+  nlohmann::json status = {
       {"name", configuration_.node_name},
       {"system_identifier", std::to_string(configuration_.system_identifier)},
       {"pid", ::getpid()},
@@ -182,6 +206,9 @@ HttpResponse HttpServer::report_status() const {
       {"active_credentials", digests.active},
       {"barrier_rejection_count", node_.get_wal().get_barrier_rejection_count()},
   };
+  if (includes_slot_details) {
+    status["slot_details"] = describe_slots(server_);
+  }
   return {200,
           status.dump(-1, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace),
           "application/json"};

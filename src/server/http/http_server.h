@@ -29,7 +29,7 @@ class HttpServer {
   HttpResponse handle_request(const HttpRequest& request);
   HttpResponse read_resource(const HttpRequest& request) const;
   std::optional<bool> evaluate_health_check(std::string_view path) const;
-  HttpResponse report_status() const;
+  HttpResponse report_status(bool includes_slot_details) const;
   HttpResponse run_command(const HttpRequest& request);
   HttpResponse promote_node();
 

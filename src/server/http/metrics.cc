@@ -14,6 +14,7 @@
 #include "node/disk_space.h"
 #include "node/integrity_scanner.h"
 #include "node/node.h"
+#include "node/slot_lag.h"
 #include "server/session/session.h"
 #include "server/session/time_accounting.h"
 #include "transaction/apply/value_reclaimer.h"
@@ -231,8 +232,9 @@ void collect_replication_metrics(const ServerContext& server, const SampleWriter
   }
 }
 
-void collect_slot_metrics(node::Node& node, const Settings& settings, const node::DiskSpace& space,
-                          const SampleWriter& node_writer) {
+void collect_slot_metrics(const ServerContext& server, const Settings& settings,
+                          const node::DiskSpace& space, const SampleWriter& node_writer) {
+  node::Node& node = server.node;
   const Lsn applied_lsn = node.get_database().get_applied_watermark().get_lsn();
   const int64_t max_keep_size = settings.get_number(Setting::kMaxSlotWalKeepSize);
   const auto usable_size = static_cast<int64_t>(space.available_size - space.reserve_size);
@@ -244,7 +246,10 @@ void collect_slot_metrics(node::Node& node, const Settings& settings, const node
                         node.get_database().get_value_reclaimer().get_retired_size(),
                         "Replaced or deleted large values that slots may still need.");
   const Lsn lag_end_lsn = node.get_slot_service().get_lag_end_lsn();
-  for (const slot::Slot& slot : node.get_slot_service().list_applied_slots()) {
+  const std::vector<slot::Slot> slots = node.get_slot_service().list_applied_slots();
+  const auto lags = server.slot_lag_meter.measure_lag_seconds(slots, applied_lsn);
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const slot::Slot& slot = slots[index];
     const SampleWriter writer = node_writer.extend_labels(
         {{"slot", slot.name}, {"scope", slot.scope == slot::Scope::kLocal ? "local" : "cluster"}});
     if (!slot.is_valid()) {
@@ -259,6 +264,9 @@ void collect_slot_metrics(node::Node& node, const Settings& settings, const node
         "Time since a session last used the slot.");
     writer.add_gauge("walshift_slot_lag_bytes", compute_distance(slot.confirmed_lsn, lag_end_lsn),
                      "WAL that the consumer has not confirmed.");
+    if (const std::optional<double>& lag = lags[index]) {
+      writer.add_gauge("walshift_slot_lag_seconds", *lag, "Age of the oldest unconfirmed commit.");
+    }
     const int64_t retained_size = compute_distance(slot.restart_lsn, applied_lsn);
     writer.add_gauge("walshift_slot_retained_wal_bytes", retained_size, "WAL that the slot needs.");
     writer.add_gauge(
@@ -356,7 +364,7 @@ std::string format_metrics(const ServerContext& server, const runtime::TlsContex
   collect_wal_metrics(server.node, writer);
   collect_durability_metrics(server.node, writer);
   collect_replication_metrics(server, writer);
-  collect_slot_metrics(server.node, settings->values, space, writer);
+  collect_slot_metrics(server, settings->values, space, writer);
   collect_lock_metrics(server.node, writer);
   collect_problem_metrics(server.node, writer);
   collect_resource_metrics(space, writer);

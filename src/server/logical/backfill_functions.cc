@@ -1,6 +1,7 @@
 #include "decoding/backfill_rows.h"
 #include "decoding/table_selection.h"
 #include "node/node.h"
+#include "node/slot_lag.h"
 #include "server/logical/registration.h"
 #include "server/logical/slot_creation.h"
 #include "server/session/deferred_advances.h"
@@ -44,7 +45,8 @@ Value resync_table(const sql::FunctionCall& call) {
   return Value::from_text("");
 }
 
-types::Row make_slot_row(const transaction::Database& database, const slot::Slot& slot) {
+types::Row make_slot_row(const transaction::Database& database, const slot::Slot& slot,
+                         std::optional<double> lag_seconds) {
   const catalog::CatalogPtr catalog = database.get_catalog();
   int64_t table_count = 0;
   uint64_t remaining_size = 0;
@@ -66,7 +68,7 @@ types::Row make_slot_row(const transaction::Database& database, const slot::Slot
       is_waiting || table_count != 0 || slot.last_backfill_lsn > slot.confirmed_lsn;
   const bool has_backfill =
       slot.is_valid() && (is_running || slot.backfill.mode != slot::BackfillMode::kNone);
-  return {Value::from_text(slot.name),
+  return {Value::from_text(slot.name), lag_seconds ? Value::from_float(*lag_seconds) : Value(),
           make_nullable(has_backfill, Value::from_text(is_running ? "running" : "done")),
           make_nullable(has_backfill && !is_waiting, Value::from_integer(table_count)),
           make_nullable(has_backfill && !is_waiting,
@@ -75,10 +77,16 @@ types::Row make_slot_row(const transaction::Database& database, const slot::Slot
 
 sql::VirtualRows read_slot_rows(sql::SessionContext& context) {
   Session& session = get_session(context);
+  const transaction::Database& database = session.get_node().get_database();
+  std::vector<slot::Slot> slots = session.get_node().get_slot_service().list_slots();
+  for (slot::Slot& slot : slots) {
+    slot = session.get_deferred_advances().preview_slot(slot);
+  }
+  const auto lags = session.get_server().slot_lag_meter.measure_lag_seconds(
+      slots, database.get_applied_watermark().get_lsn());
   sql::VirtualRows rows;
-  for (const slot::Slot& slot : session.get_node().get_slot_service().list_slots()) {
-    rows.push_back(make_slot_row(session.get_node().get_database(),
-                                 session.get_deferred_advances().preview_slot(slot)));
+  for (size_t index = 0; index < slots.size(); ++index) {
+    rows.push_back(make_slot_row(database, slots[index], lags[index]));
   }
   return rows;
 }
@@ -94,6 +102,7 @@ void register_backfill_functions(sql::FunctionRegistry& registry) {
 void register_backfill_view(sql::VirtualTableRegistry& registry) {
   registry.add_table({.name = "walshift_slots",
                       .columns = {{"slot_name", types::kName},
+                                  {"lag_seconds", types::kFloat8},
                                   {"backfill_state", types::kText},
                                   {"backfill_remaining_tables", types::kInt8},
                                   {"backfill_remaining_bytes", types::kInt8}},

@@ -20,6 +20,7 @@
 
 namespace walshift::node {
 class Node;
+class SlotLagMeter;
 struct SlotUser;
 }  // namespace walshift::node
 
@@ -41,6 +42,7 @@ struct ServerContext {
   RelayService& relay;
   SubscriptionService& subscriptions;
   transaction::LockTable& standby_locks;  // The advisory locks of replication connections.
+  node::SlotLagMeter& slot_lag_meter;
 };
 
 // What the client asked for in its startup packet.

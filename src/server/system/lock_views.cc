@@ -37,10 +37,11 @@ enum LockColumn {
   kColumnCount
 };
 
-// The result is valid until the session's transaction ends.
-transaction::LockTable& get_lock_table(sql::SessionContext& session) {
-  const auto& state = session.get_transaction().get_context().find_primary_state();
-  return state ? state->get_lock_table() : get_session(session).get_server().standby_locks;
+std::shared_ptr<transaction::LockTable> get_lock_table(sql::SessionContext& session) {
+  const transaction::Transaction& transaction = session.get_transaction();
+  const auto state = transaction.get_database().find_primary_state(transaction.get_options().term);
+  return {state,
+          state ? &state->get_lock_table() : &get_session(session).get_server().standby_locks};
 }
 
 std::string_view get_mode_name(const LockStatus& lock) {
@@ -87,7 +88,7 @@ sql::VirtualRows read_locks(sql::SessionContext& session) {
   const catalog::CatalogPtr catalog = session.get_transaction().get_newest_catalog();
   std::map<std::string, Value> row_keys;
   sql::VirtualRows rows;
-  for (const LockStatus& lock : get_lock_table(session).list_locks()) {
+  for (const LockStatus& lock : get_lock_table(session)->list_locks()) {
     runtime::yield_if_due();
     types::Row& row = rows.emplace_back(kColumnCount);
     row[kDatabase] = Value::from_integer(sql::kDatabaseOid);
@@ -129,7 +130,7 @@ sql::VirtualRows read_locks(sql::SessionContext& session) {
 Value list_blocking_pids(const sql::FunctionCall& call) {
   std::vector<Value> pids;
   const auto waiter_pid = static_cast<int32_t>(call[0].get_integer());
-  for (const int32_t pid : get_lock_table(call.session).list_blocking_processes(waiter_pid)) {
+  for (const int32_t pid : get_lock_table(call.session)->list_blocking_processes(waiter_pid)) {
     pids.push_back(Value::from_integer(pid));
   }
   return Value::from_array(std::move(pids));
