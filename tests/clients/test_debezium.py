@@ -132,21 +132,20 @@ def test_stream_survives_restarts_and_failovers(cluster, gateway, order_load, cr
     assert engine.list_events("orders", "r") == snapshot_events
 
 
-def test_standby_serves_both_kinds_of_snapshot(cluster, order_load, create_engine, tmp_path):
+def test_standby_serves_both_kinds_of_snapshot(cluster, order_load, create_engine):
     engine, primary, standby = create_engine(), cluster.get_primary(), cluster.get_standbys()[0]
     add_unchanging_orders(primary, 100)
-    primary.execute("CREATE PUBLICATION dbz_publication FOR ALL TABLES")
+    primary.execute("CREATE TABLE signals (id text PRIMARY KEY, type text, data text);"
+                    "CREATE PUBLICATION dbz_publication FOR ALL TABLES")
     cluster.wait_for_replay()
-    signal_path = tmp_path / "signals"
-    signal_path.touch()
+    # Debezium's other signal channels race with its stream for one JDBC connection.
     engine.start(standby, {
         "snapshot.include.collection.list": "public.events", "read.only": "true",
-        "signal.enabled.channels": "file", "signal.file": signal_path,
-        "signal.poll.interval.ms": 100, "incremental.snapshot.chunk.size": 10})
+        "signal.data.collection": "public.signals", "incremental.snapshot.chunk.size": 10})
     engine.wait_until(lambda: engine.list_events("events", "c"), "the stream")
     assert engine.list_events("events", "r") and not engine.list_events("orders", "r")
-    signal_path.write_text(json.dumps({"id": "1", "type": "execute-snapshot", "data": {
-        "type": "incremental", "data-collections": ["public.orders"]}}) + "\n")
+    primary.execute("INSERT INTO signals VALUES ('1', 'execute-snapshot', %s)",
+                    [json.dumps({"type": "incremental", "data-collections": ["public.orders"]})])
     engine.wait_until(lambda: engine.list_events("orders", "r"), "the first chunk")
     primary.kill()
     engine.wait_until(lambda: any(event["after"]["order_id"] == 1100 for event in

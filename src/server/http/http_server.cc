@@ -207,7 +207,7 @@ HttpResponse HttpServer::report_status(bool includes_slot_details) const {
       {"barrier_rejection_count", node_.get_wal().get_barrier_rejection_count()},
   };
   if (includes_slot_details) {
-    status["slot_details"] = describe_slots(server_);
+    status.emplace("slot_details", describe_slots(server_));
   }
   return {200,
           status.dump(-1, ' ', /*ensure_ascii=*/false, nlohmann::json::error_handler_t::replace),
