@@ -16,7 +16,7 @@ Maven only copies the jars. The one Java file runs from source, as the other cli
 
 ## What it found
 
-No server bug. The events for 20 data types, with schemas, defaults, a key update, a table without a key, a schema
+No server bug. The events for 22 data types, with schemas, defaults, a key update, a table without a key, a schema
 change, a message and a truncation, equal those from PostgreSQL 15. The four tests take about 35 s in total, at a load
 average of 80-160 on 32 cores. Three passed 10 of 10 runs there; for the fourth, see the first wrong guess.
 
