@@ -9,7 +9,7 @@ import pytest
 from harness.system import run_command
 from tests.fault.datasets import DATASETS, clients, large_transactions, schema_changes
 from tests.fault.datasets.checker import DatasetChecker, check_datasets
-from tests.fault.datasets.model import Model, Step
+from tests.fault.datasets.model import FULL_RANGE, Model, Step
 from tests.fault.history import (ERROR, Creation, DatasetChange, DatasetCommits, DatasetRead,
                                  History, MemberList, Stream, Transfer)
 from tests.fault.member_lists import check_member_lists
@@ -146,6 +146,12 @@ def test_member_lists_are_checked(description, lists):
             for violation in violations] == [True] * bool(description)
 
 
+def check_access_paths(connection):
+    for _, query in (query for dataset in DATASETS.values() for query in dataset.QUERIES):
+        plan = str(connection.execute("EXPLAIN " + query).fetchall())
+        assert ("Index Cond" in plan) == query.endswith(FULL_RANGE), plan
+
+
 def test_workload_spills_and_reads_indexes_with_default_settings(node, walshift_binary):
     with node.connect() as connection:
         connection.execute(clients.SCHEMA + "; SET search_path = datasets")
@@ -153,7 +159,7 @@ def test_workload_spills_and_reads_indexes_with_default_settings(node, walshift_
         for step in [large_transactions.plan_upsert(range(large_transactions.LARGE_ROW_COUNT), 1),
                      *schema_changes.plan_change(2, 1), *schema_changes.plan_change(5, 1)]:
             connection.execute(step.statement)
-        for _, query in (query for dataset in DATASETS.values() for query in dataset.QUERIES):
-            plan = str(connection.execute("EXPLAIN " + query).fetchall())
-            assert ("Index Cond" in plan) == query.endswith(">= 0"), plan
+        check_access_paths(connection)
+        connection.execute("ANALYZE")
+        check_access_paths(connection)
     assert "lean_begin" in run_command(walshift_binary, "wal", "dump", node.directory).stdout

@@ -5,7 +5,7 @@ import time
 
 import psycopg2.errors
 
-from tests.fault.datasets.model import Step
+from tests.fault.datasets.model import FULL_RANGE, Step
 from tests.fault.history import ERROR, RacingInsert
 
 PARENT_COUNT = 6
@@ -13,7 +13,7 @@ CHILD_COUNT = 40
 PAUSE_SECONDS = 0.03
 PARENT_REFERENCE = "parent_id int REFERENCES parents ON DELETE CASCADE ON UPDATE CASCADE"
 QUERIES = [(table, f"SELECT * FROM {table}") for table in ("parents", "children", "grandchildren")]
-QUERIES.append(("children", "SELECT * FROM children WHERE parent_id >= 0"))
+QUERIES.append(("children", f"SELECT * FROM children WHERE parent_id {FULL_RANGE}"))
 # The model's table stays empty.
 QUERIES.append(("orphans", "SELECT * FROM public.racing_children "
                 "WHERE parent_id NOT IN (SELECT id FROM parents)"))

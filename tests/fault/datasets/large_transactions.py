@@ -3,7 +3,7 @@
 import random
 import time
 
-from tests.fault.datasets.model import Step, compute_md5
+from tests.fault.datasets.model import FULL_RANGE, Step, compute_md5
 from tests.fault.history import IndexBuild
 
 TABLE = "bulk_rows"
@@ -13,7 +13,7 @@ LARGE_ROW_COUNT = 5000
 PAYLOAD_REPEAT_COUNT = 64
 PAUSE_SECONDS = 0.4
 QUERIES = [(TABLE, f"SELECT id, change_id, bucket, md5(payload) AS payload FROM {TABLE} {condition}"
-            ) for condition in ("", "WHERE change_id >= 0", "WHERE bucket >= 0")]
+            ) for condition in ("", f"WHERE change_id {FULL_RANGE}", f"WHERE bucket {FULL_RANGE}")]
 SETUP = [
     Step(f"CREATE TABLE {TABLE} (id int PRIMARY KEY, change_id bigint, bucket int, payload text)",
          lambda model: model.create_table(TABLE, id="int", change_id="bigint", bucket="int",

@@ -9,6 +9,9 @@ from typing import NamedTuple
 TYPE_OIDS = {"bigint": 20, "int": 23, "text": 25}
 MD5_LENGTH = 32
 
+# The planner cannot see that these bounds include all rows, so it reads them through an index.
+FULL_RANGE = "BETWEEN (SELECT 0) AND (SELECT 9223372036854775807)"
+
 
 class Step(NamedTuple):
     """A statement, and apply(model), which has the same effect."""

@@ -2,7 +2,7 @@
 
 import random
 
-from tests.fault.datasets.model import Step
+from tests.fault.datasets.model import FULL_RANGE, Step
 
 TABLE = "altered_rows"
 ROW_COUNT = 100
@@ -10,7 +10,7 @@ COLUMNS = {"id": "int", "change_id": "bigint", "quantity": "int"}
 WIDE_COLUMNS = COLUMNS | {"quantity": "bigint"}
 PAUSE_SECONDS = 0.1
 QUERIES = [(TABLE, f"SELECT * FROM {TABLE} {condition}")
-           for condition in ("", "WHERE quantity >= 0", "WHERE change_id >= 0")]
+           for condition in ("", f"WHERE quantity {FULL_RANGE}", f"WHERE change_id {FULL_RANGE}")]
 SETUP = [Step(f"CREATE TABLE {TABLE} (id int PRIMARY KEY, change_id bigint, quantity int)",
               lambda model: model.create_table(TABLE, **COLUMNS))]
 

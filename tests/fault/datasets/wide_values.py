@@ -2,7 +2,7 @@
 
 import random
 
-from tests.fault.datasets.model import Step, compute_md5
+from tests.fault.datasets.model import FULL_RANGE, Step, compute_md5
 
 TABLE = "wide_rows"
 KEY_COUNT = 24
@@ -11,7 +11,7 @@ COLUMNS = {"id": "int", "counter": "int", "document": "text", "note": "text"}
 REPEAT_COUNTS = [2, 10, 70, 250, 1500]
 PAUSE_SECONDS = 0.2
 QUERIES = [(TABLE, f"SELECT id, counter, md5(document) AS document, md5(note) AS note FROM {TABLE} "
-            + condition) for condition in ("", "WHERE counter >= 0")]
+            + condition) for condition in ("", f"WHERE counter {FULL_RANGE}")]
 
 
 def create_table(model):
