@@ -199,6 +199,22 @@ def test_filter_failure_is_durable_and_quotes_no_value(start_cluster, scope):
     wait_until(lambda: get_invalidation_reason(standby) == "row_filter_failed")
 
 
+@both_commit_paths
+def test_peek_with_a_failing_filter_leaves_the_slot_valid(start_cluster, threshold):
+    [node] = start_cluster(1, {"transaction_spill_threshold": threshold}).nodes
+    node.execute(f"{CREATE_TABLE}; CREATE PUBLICATION p FOR TABLE staff WHERE (10 / id > 0);"
+                 "CREATE PUBLICATION q FOR TABLE staff (id)")
+    create_slot(node, "s")
+    node.execute("INSERT INTO staff SELECT generate_series(0, 8), repeat('n', 100000)")
+    for _ in range(2):
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="SQLSTATE 22012"):
+            peek_rows(node, "s", "p")
+        assert get_invalidation_reason(node) is None
+    assert peek_rows(node, "s", "q") == [("I", {"id": str(key)}) for key in range(9)]
+    assert capture_sql_state(node, GET_CHANGES, ["p"]) == "55000"
+    assert get_invalidation_reason(node) == "row_filter_failed"
+
+
 def test_failing_filter_is_ignored_for_a_row_that_another_selects(node):
     node.execute(f"{CREATE_TABLE}; CREATE PUBLICATION p FOR TABLE staff WHERE (10 / id > 0);"
                  "CREATE PUBLICATION q FOR TABLE staff (id) WHERE (id = 0)")

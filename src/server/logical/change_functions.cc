@@ -63,6 +63,9 @@ class ChangeGenerator final : private decoding::MessageSink {
     start_lsn_ = acquisition_->get_slot().confirmed_lsn;
     reader_.emplace(session_, *acquisition_, kInvalidLsn, upto_lsn,
                     make_plugin_options(call.arguments.subspan(3)), sink);
+    if (!is_consuming_) {
+      reader_->disable_filter_invalidation();
+    }
     if (reader_->has_binary_output() && !variant.is_binary) {
       throw Error(sql_state::kFeatureNotSupported,
                   "logical decoding output plugin \"{}\" produces binary output, but the function "

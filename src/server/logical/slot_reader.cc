@@ -122,6 +122,9 @@ std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
       type = decode_next_record(limit_lsn, decode_record);
     }
   } catch (const decoding::RowFilterError& error) {
+    if (!can_filter_invalidate_) {
+      throw;
+    }
     // Sending the row could leak it, skipping it could lose it, and a retry would fail again.
     const std::string& name = acquisition_.get_slot().name;
     log_warning("cannot decode slot \"{}\": {}", name, error.get_message());
