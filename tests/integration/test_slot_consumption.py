@@ -55,6 +55,9 @@ def count_events(session):
 
 # Each returns or writes one row for each event of "feed".
 CONSTANT_CALLS = [
+    f"SELECT FROM (SELECT label, data FROM (VALUES ('feed'), ('other')) v (label), {FEED}"
+    f" WHERE label = 'feed') c WHERE {EVENT}",
+    f"SELECT FROM (SELECT team FROM routes r JOIN {FEED} c ON {MATCH}) x WHERE team = 'search'",
     f"SELECT FROM {FEED} WHERE {EVENT}",
     f"SELECT FROM {FEED} WITH ORDINALITY WHERE {EVENT} ORDER BY ordinality DESC",
     "SELECT FROM pg_logical_slot_get_binary_changes('fe' || 'ed', pg_current_wal_lsn(),"
@@ -182,7 +185,13 @@ REFUSED_CALLS = [
         "WHERE label LIKE 'f%'", "WHERE label = 'feed'", "WHERE label = 'feed' OR data = ''",
         "JOIN routes ON slot = label", "RIGHT JOIN routes ON slot = label",
         "WHERE label IN (SELECT slot FROM routes)", "GROUP BY label HAVING label = 'feed'",
-        ", LATERAL (SELECT WHERE label = 'feed') x")),
+        ", LATERAL (SELECT WHERE label = 'feed') x", ", upper(label) name WHERE name = 'FEED'",
+        ", regexp_matches(label, '^f')")),
+    *(f"SELECT FROM (SELECT label FROM {items} UNION ALL SELECT 'other') c WHERE label LIKE 'o%'"
+      for items in (f"(VALUES ('feed')) v (label), {FEED}", f"{FEED}, lower('FEED') label",
+                    f"{FEED} LEFT JOIN (SELECT 'feed' AS label) v ON true",
+                    f"(SELECT DISTINCT slot::text AS label FROM routes) r, {FEED}",
+                    f"{FEED}, LATERAL (SELECT 'feed' AS label, upper(data)) v")),
     f"SELECT FROM (SELECT upper(label) AS name FROM ({BRANCHES}) c) d WHERE name = 'FEED'",
     f"SELECT FROM (SELECT 'feed' AS label FROM {FEED}) c WHERE label = 'other'",
     f"DELETE FROM routes USING ({BRANCHES}) c WHERE slot = label",

@@ -110,6 +110,23 @@ class JoinList {
     return !find_connected_items(index, 0).contains(*indexes.begin());
   }
 
+  // Returns the variables of the items that nothing connects to a consuming item.
+  VariableSet find_unrelated_variables() const {
+    std::set<size_t> related;
+    for (size_t index = 0; index < items_.size(); ++index) {
+      if (!related.contains(index) && Usage(*items_[index]).consuming_function != nullptr) {
+        related.merge(find_connected_items(index, 0));
+      }
+    }
+    VariableSet variables;
+    for (const auto& [variable, index] : item_indexes_) {
+      if (!related.contains(index)) {
+        variables.insert(variable);
+      }
+    }
+    return variables;
+  }
+
  private:
   std::set<size_t> find_connected_items(size_t index, size_t min_index) const {
     std::set<size_t> connected{index};
@@ -325,7 +342,7 @@ class EffectChecker {
         check_lateral_item(list, index, position);
       }
       check_volatile_conditions(list, index);
-      if (list.is_lateral(index) && list.get_items()[index]->kind != FromKind::kFunction) {
+      if (list.is_lateral(index)) {
         check_label_use(*list.get_items()[index]);
       }
     }
@@ -338,6 +355,22 @@ class EffectChecker {
     }
     for (const Expression* conjunct : conjuncts) {
       check_label_use(*conjunct);
+    }
+    add_join_labels(from, list);
+  }
+
+  // Runs after the conditions of `list` are checked, because those can prevent its calls.
+  [[gnu::noinline]] void add_join_labels(const FromItem& from, const JoinList& list) {
+    const Function* function = Usage(from).consuming_function;
+    if (function == nullptr) {
+      return;
+    }
+    labeled_function_ = function;
+    labels_.merge(list.find_unrelated_variables());
+    for (const FromItem* item : list.get_items()) {
+      if (item->kind == FromKind::kSubquery && !item->query->from && !item->query->where) {
+        add_output_labels(*item, *item->query);
+      }
     }
   }
 
@@ -368,10 +401,14 @@ class EffectChecker {
   [[gnu::noinline]] void add_item_labels(const FromItem& item, const Query& query) {
     if (const Function* function = Usage(query).consuming_function) {
       labeled_function_ = function;
-      for (size_t index = 0; index < query.visible_count; ++index) {
-        runtime::yield_if_due();
-        add_label(item.variables.first + index, query.outputs[index].expression);
-      }
+      add_output_labels(item, query);
+    }
+  }
+
+  void add_output_labels(const FromItem& item, const Query& query) {
+    for (size_t index = 0; index < query.visible_count; ++index) {
+      runtime::yield_if_due();
+      add_label(item.variables.first + index, query.outputs[index].expression);
     }
   }
 
@@ -470,7 +507,7 @@ class EffectChecker {
 
   absl::flat_hash_set<const CommonTable*> checked_tables_;
   std::vector<std::pair<const CommonTable*, Position>> limited_tables_;
-  // The labels: columns of consuming subqueries that have one value for all rows of a call.
+  // The labels: columns of consuming subqueries whose values do not depend on a call's rows.
   VariableSet labels_;
   const Function* labeled_function_ = nullptr;
   StackGuard stack_guard_;
