@@ -26,6 +26,18 @@ auto list_contents(std::vector<PublicationRule> rules, const catalog::Table& oth
   return contents;
 }
 
+// Returns the row filters of the rules that publish `action`.
+std::set<std::string_view> list_row_filters(const std::vector<PublicationRule>& rules,
+                                            bool catalog::PublishedActions::* action) {
+  std::set<std::string_view> row_filters;
+  for (const PublicationRule& rule : rules) {
+    if (rule.actions.*action) {
+      row_filters.insert(rule.row_filter);
+    }
+  }
+  return row_filters;
+}
+
 }  // namespace
 
 slot::SelectionOptions make_selection_options(const PluginOptions& options) {
@@ -81,11 +93,11 @@ bool TableSelection::has_same_contents(const catalog::Table& table,
   using Actions = catalog::PublishedActions;
   const std::vector<PublicationRule> rules = list_rules(table);
   const std::vector<PublicationRule> old_rules = old_selection.list_rules(old_table);
-  // The consumer has missed the changes of an action that was not published.
+  // The consumer has missed the changes of an action that was not published for the same rows.
   for (const auto action :
        {&Actions::has_insert, &Actions::has_update, &Actions::has_delete, &Actions::has_truncate}) {
-    if (std::ranges::any_of(rules, action, &PublicationRule::actions) &&
-        std::ranges::none_of(old_rules, action, &PublicationRule::actions)) {
+    if (!std::ranges::includes(list_row_filters(old_rules, action),
+                               list_row_filters(rules, action))) {
       return false;
     }
   }

@@ -177,6 +177,17 @@ def test_schema_change_restarts_the_copy(node, statement, query, is_restarted, i
     assert list_truncated_tables(consumer) == ["items"] * is_restarted
 
 
+def test_action_that_another_row_filter_had_restarts_the_copy(node):
+    node.execute("""ALTER PUBLICATION published SET TABLE items WHERE (id < 10);
+                    CREATE PUBLICATION second FOR TABLE items WITH (publish = 'insert')""")
+    consumer = StrictConsumer("feed", "pgoutput", {"publication_names": "published,second"})
+    consumer.create_slot(node).drain(node)
+    node.execute("DELETE FROM items WHERE id = 50")
+    node.execute("ALTER PUBLICATION second SET (publish = 'insert, delete')")
+    consumer.drain(node)
+    consumer.check_tables(node, "items")
+
+
 @all_formats
 def test_truncate_ends_the_copy(node, output_format):
     consumer = start_copy(node, output_format)
@@ -377,6 +388,34 @@ def test_rows_need_the_select_privilege(node):
         assert capture_sql_state(connection, RESYNC, ["items"]) == SUCCESS
         node.execute("ALTER ROLE reader NOREPLICATION")
         assert capture_sql_state(connection, RESYNC, ["items"]) == "42501"
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE items",
+                                       "ALTER PUBLICATION published DROP TABLE items"])
+def test_slot_continues_once_an_unreadable_table_is_gone(node, statement):
+    node.execute("DROP ROLE IF EXISTS outsider; CREATE ROLE outsider REPLICATION")
+    consumer = StrictConsumer("feed", "pgoutput").create_slot(node)
+    with node.connect() as connection:
+        connection.execute("SET ROLE outsider")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="items"):
+            consumer.poll(connection)
+        node.execute(statement)
+        assert consumer.poll(connection) == 0
+    assert get_progress(node) == ("done", 0)
+
+
+def test_chunks_of_a_dropped_table_use_the_current_roles(node):
+    node.execute("CREATE ROLE promoted REPLICATION")
+    consumer = StrictConsumer("feed", "pgoutput").create_slot(node)
+    consumer.poll(node, "peek")
+    node.execute("DROP TABLE items")
+    with node.connect() as connection:
+        connection.execute("SET ROLE promoted")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="items"):
+            consumer.poll(connection)
+        node.execute("ALTER ROLE promoted SUPERUSER")
+        consumer.drain(connection)
+    assert consumer.repeated_chunk_count == 3
 
 
 def test_unsupported_uses_are_refused(node):

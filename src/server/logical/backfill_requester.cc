@@ -6,6 +6,7 @@
 
 #include "common/injection.h"
 #include "decoding/backfill_rows.h"
+#include "sql/access/privileges.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
@@ -124,6 +125,9 @@ std::optional<BackfillRequester::Request> BackfillRequester::plan_request() {
     double fill_ratio = 0;
     // On an ordinary slot, a resync also covers tables for which the stream sends nothing.
     if (decoding::TableSelection(selection_, *snapshot->catalog).contains(*table)) {
+      // A logged chunk would block the slot even after its table is dropped or deselected.
+      sql::Authorizer(*snapshot->catalog, role_oid_)
+          .check_relation_access(oid, sql::privilege::kSelect);
       fill_ratio = limit_chunk(chunk, *snapshot, *table);
     } else if (state.mode == BackfillMode::kAutomatic) {
       continue;

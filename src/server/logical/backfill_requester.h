@@ -14,17 +14,20 @@ namespace walshift::server {
 // it.
 class BackfillRequester {
  public:
-  // `selection` is that of the stream.
+  // `selection` and `role_oid` are those of the stream.
   BackfillRequester(const transaction::Database& database,
                     node::SlotService::Acquisition& acquisition,
-                    const decoding::BackfillTracker& tracker, slot::SelectionOptions selection)
+                    const decoding::BackfillTracker& tracker, slot::SelectionOptions selection,
+                    Oid role_oid)
       : database_(database),
         acquisition_(acquisition),
         tracker_(tracker),
-        selection_(std::move(selection)) {}
+        selection_(std::move(selection)),
+        role_oid_(role_oid) {}
 
   // Submits the requests that are due when the tracker has the records up to `tracked_lsn`, and
-  // does not wait for them. Returns false if there were none.
+  // does not wait for them. Returns false if there were none. Throws 42501 if the role may not read
+  // the next chunk.
   bool submit_requests(Lsn tracked_lsn);
 
   // Throws 22023 if the slot has another selection than the stream.
@@ -45,6 +48,7 @@ class BackfillRequester {
   node::SlotService::Acquisition& acquisition_;
   const decoding::BackfillTracker& tracker_;
   const slot::SelectionOptions selection_;
+  const Oid role_oid_;
   storage::CacheFillCounter fill_counter_ = 0;
 
   std::optional<Lsn> earlier_request_lsn_;  // The end of the last one that others have submitted.

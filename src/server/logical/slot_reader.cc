@@ -70,7 +70,7 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
       decoder_(session.get_node().get_database().get_catalog_history(),
                acquisition_.get_slot().plugin, options, sink, make_environment(session)),
       requester_(session.get_node().get_database(), acquisition_, backfill_,
-                 decoding::make_selection_options(options)) {
+                 decoding::make_selection_options(options), session.get_role_oid()) {
   // The acquire record of a cluster slot follows each LSN that any node has given to a client. For
   // a local slot, a client has only LSNs of this node.
   check_lsn_is_applied(session.get_node(), start_lsn);
@@ -94,7 +94,7 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
                                           const catalog::Catalog& catalog,
                                           const catalog::Table& table) {
     const catalog::CatalogPtr newest = database.get_catalog();
-    sql::Authorizer(newest->find_table(table.oid) != nullptr ? *newest : catalog, role_oid)
+    sql::Authorizer(newest->find_table(table.oid) != nullptr ? *newest : catalog, newest, role_oid)
         .check_relation_access(table.oid, sql::privilege::kSelect);
   };
   return {.format_options = session.get_format_options(),

@@ -152,6 +152,11 @@ std::string get_role_name(const Catalog& catalog, Oid oid) {
 Authorizer::Authorizer(const Catalog& catalog, Oid role_oid)
     : catalog_(catalog), role_(find_role(catalog, role_oid)) {}
 
+Authorizer::Authorizer(const Catalog& catalog, catalog::CatalogPtr newest_catalog, Oid role_oid)
+    : catalog_(catalog),
+      newest_catalog_(std::move(newest_catalog)),
+      role_(find_role(*newest_catalog_, role_oid)) {}
+
 Authorizer::Authorizer(SessionContext& session, Oid role_oid)
     : catalog_(*session.get_transaction().get_catalog()),
       newest_catalog_(session.get_transaction().get_newest_catalog()),

@@ -77,6 +77,8 @@ std::string get_role_name(const catalog::Catalog& catalog, Oid oid);
 class Authorizer {
  public:
   Authorizer(const catalog::Catalog& catalog, Oid role_oid);
+  // For the objects of `catalog`, with the roles and grants of `newest_catalog`.
+  Authorizer(const catalog::Catalog& catalog, catalog::CatalogPtr newest_catalog, Oid role_oid);
   // For the objects of the session's transaction, with the newest roles and grants: an old snapshot
   // must not restore a revoked privilege. Valid until the session next waits.
   Authorizer(SessionContext& session, Oid role_oid);
