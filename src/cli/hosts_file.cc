@@ -103,7 +103,8 @@ std::vector<Host> read_hosts_file(const Path& path) {
       }
     } catch (const Error& error) {
       throw Error(kConfigFileError, "hosts file \"{}\", line {}: {}", path.native(), line_number,
-                  error.get_message());
+                  error.get_message())
+          .with_hint("Write HOST or HOST zone=NAME on each line.");
     }
   }
   if (hosts.empty()) {
