@@ -48,7 +48,7 @@ against 540 random trials:
 | A demotion ignores the zones that remain | 3 | No safety check; the trial's end state |
 | The recovery quorum is a count | 1 | No safety check. The enumeration and a directed scenario find it. |
 
-No model outside the project's own code, such as Spin, was built.
+A [separate model](zone-model-check.md) covers joint changes and recovery exhaustively for four nodes.
 
 With the fixes below, 1,500 trials with zones and changes of membership and 6,000 with early demotions passed.
 
