@@ -37,7 +37,7 @@ void Consensus::step_down(TimePoint now) {
     return;
   }
   environment_.end_term();
-  priority_claim_.record_step_down(now);
+  priority_claim_.record_step_down(resignation_policy_.has_resigned(now), now);
   lease_expiry_ = kNever;
   environment_.publish_lease_expiry(lease_expiry_);
   primary_id_ = kNoNode;

@@ -15,6 +15,14 @@ bool stands_earlier(const Membership& membership, NodeId id, NodeId other_id) {
          std::pair(-get_priority(membership, other_id), other_id);
 }
 
+// A standby cannot detect every fault that makes a primary resign, and each attempt stops writes.
+void PriorityClaim::record_step_down(bool has_resigned, TimePoint now) {
+  const bool has_claim_failed = has_resigned && now < earliest_time_ + kReturnDelay;
+  return_delay_ = has_claim_failed ? std::clamp(2 * return_delay_, kReturnDelay, kMaxReturnDelay)
+                                   : kReturnDelay;
+  earliest_time_ = now + return_delay_;
+}
+
 bool PriorityClaim::should_request(const Membership& membership, NodeId id, NodeId primary_id,
                                    bool is_fit, TimePoint now) {
   if (!is_fit || now < earliest_time_ || !membership.has_voter(id) ||

@@ -93,6 +93,18 @@ TEST_F(MemberRoleTest, LeadershipMovesToTheHighestPriorityAndReturnsOnlyAfterAMi
   EXPECT_TRUE(run_until_primary(4, 4s));
 }
 
+// A standby sends no WAL, so it cannot tell that the fault remains.
+TEST_F(MemberRoleTest, EachClaimThatEndsInAResignationDoublesTheDelay) {
+  alter_member(1, {.priority = 5});
+  SimulatedCluster::Node& node = cluster.get_node(1);
+  node.drops_sent_wal = true;
+  for (const Duration delay : {60s, 120s}) {
+    ASSERT_TRUE(cluster.run_until([&] { return node.open_term == 0; }, 3s));
+    EXPECT_FALSE(run_until_primary(1, delay));
+    ASSERT_TRUE(run_until_primary(1, 4s));
+  }
+}
+
 TEST_F(MemberRoleTest, StandbyThatWouldPauseWritesClaimsNothing) {
   SimulatedCluster::Node& node = cluster.get_node(3);
   alter_member(3, {.priority = 5});
