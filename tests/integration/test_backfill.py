@@ -260,6 +260,17 @@ def test_resync_of_an_unpublished_table_sends_nothing(node):
     assert get_progress(node) == ("done", 0)
 
 
+def test_peek_with_other_tables_keeps_the_chunks_of_a_resync_small(node):
+    node.execute("CREATE PUBLICATION second")
+    consumer = StrictConsumer("feed", "pgoutput").create_slot(node, has_backfill=False)
+    node.execute(RESYNC, ["items"])
+    observer = StrictConsumer("feed", "pgoutput", {"publication_names": "second"})
+    assert observer.poll(node, "peek") == 0
+    consumer.drain(node)
+    consumer.check_tables(node, "items")
+    assert max(len(events[1:-1]) for events in consumer.transactions.values()) == 8
+
+
 @pytest.mark.parametrize("statement", [
     "SELECT walshift_resync_table('feed', 'items')",
     "ALTER TABLE items ALTER amount TYPE bigint USING -amount", "TRUNCATE items"])

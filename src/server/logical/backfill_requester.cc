@@ -64,13 +64,13 @@ void BackfillRequester::check_selection() const {
   }
 }
 
-bool BackfillRequester::submit_requests(Lsn tracked_lsn) {
+bool BackfillRequester::submit_requests(Lsn tracked_lsn, bool is_peek) {
   if (!earlier_request_lsn_) {
     earlier_request_lsn_ = acquisition_.get_last_backfill_lsn();
   }
   bool has_submitted = false;
   while (tracked_lsn >= *earlier_request_lsn_ && is_request_due()) {
-    std::optional<Request> request = plan_request();
+    std::optional<Request> request = plan_request(is_peek);
     if (!request) {
       break;
     }
@@ -102,7 +102,7 @@ bool BackfillRequester::is_request_due() {
           database_.get_applied_watermark().get_lsn() >= submission_lsn_ + kWalSizePerRequest);
 }
 
-std::optional<BackfillRequester::Request> BackfillRequester::plan_request() {
+std::optional<BackfillRequester::Request> BackfillRequester::plan_request(bool is_peek) {
   const slot::BackfillState& state = tracker_.get_state();
   if (state.mode == BackfillMode::kWaiting) {
     return Request{{.action = BackfillAction::kStart, .selection = selection_}};
@@ -131,6 +131,9 @@ std::optional<BackfillRequester::Request> BackfillRequester::plan_request() {
       fill_ratio = limit_chunk(chunk, *snapshot, *table);
     } else if (state.mode == BackfillMode::kAutomatic) {
       continue;
+    } else if (is_peek) {
+      // The slot's consumer may select the table, and would get all of it as one chunk.
+      fill_ratio = limit_chunk(chunk, *snapshot, *table);
     }
     table_oid_ = oid;
     end_key_ = chunk.end_key;

@@ -64,7 +64,7 @@ class ChangeGenerator final : private decoding::MessageSink {
     reader_.emplace(session_, *acquisition_, kInvalidLsn, upto_lsn,
                     make_plugin_options(call.arguments.subspan(3)), sink);
     if (!is_consuming_) {
-      reader_->disable_filter_invalidation();
+      reader_->mark_as_peek();
     }
     if (reader_->has_binary_output() && !variant.is_binary) {
       throw Error(sql_state::kFeatureNotSupported,

@@ -79,7 +79,8 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
 }
 
 bool SlotReader::request_backfill() {
-  return is_copying() && requester_.submit_requests(std::max(position_.lsn, confirmed_lsn_));
+  return is_copying() &&
+         requester_.submit_requests(std::max(position_.lsn, confirmed_lsn_), is_peek_);
 }
 
 decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
@@ -122,7 +123,7 @@ std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
       type = decode_next_record(limit_lsn, decode_record);
     }
   } catch (const decoding::RowFilterError& error) {
-    if (!can_filter_invalidate_) {
+    if (is_peek_) {
       throw;
     }
     // Sending the row could leak it, skipping it could lose it, and a retry would fail again.

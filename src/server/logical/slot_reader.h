@@ -59,8 +59,9 @@ class SlotReader {
       Lsn limit_lsn, const DecodeFunction& decode_record = &decoding::Decoder::decode_record);
   bool is_inside_transaction() const { return decoder_.is_inside_transaction(); }
 
-  // For a peek, which changes nothing: a failing row filter only throws its error.
-  void disable_filter_invalidation() { can_filter_invalidate_ = false; }
+  // A peek may have other options than the slot's consumer, so a failing row filter only throws
+  // its error.
+  void mark_as_peek() { is_peek_ = true; }
 
   // Has the primary log the next chunks of the slot's backfill, if any are due, and does not wait.
   // Returns false if none were. Can throw an interrupt.
@@ -97,7 +98,7 @@ class SlotReader {
   decoding::BackfillTracker backfill_;
   decoding::Decoder decoder_;
   BackfillRequester requester_;
-  bool can_filter_invalidate_ = true;
+  bool is_peek_ = false;
 };
 
 // After a loss of history, new commits reuse LSNs. Throws 55000 if the slot is unused, so that it
