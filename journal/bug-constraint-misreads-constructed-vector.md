@@ -12,12 +12,14 @@ sort and hash keys omit the bound. `int2vector` compares with its bound, as in P
 
 Cost: a comparison of `oidvector` values uses no index.
 
-Tests: `test_constraints_match_a_constructed_vector`, `test_queries_treat_the_bounds_of_vectors_like_postgresql` and
-the two upgrade tests in `tests/integration/test_stored_expressions.py`.
+Tests: `test_existing_constraints_match_a_constructed_vector`,
+`test_queries_treat_the_bounds_of_vectors_like_postgresql` and the two upgrade tests in `tests/integration/test_stored_expressions.py`.
 
-Open: keys, stored expressions and record values still distinguish a constructed `oidvector` from an equal literal,
+Open: existing keys, existing stored expressions and record values still distinguish a constructed `oidvector` from an equal literal,
 as in 0.2.0. A change of `compare_values` and the key encoding was considered and not made: stored primary keys contain
-the bound, and no migration rewrites them. Two cases in `tests/known_issues/test_open_sql_differences.py` show it.
+the bound, and no migration rewrites them. New unique keys and stored expressions get 0A000 instead
+(`test_new_keys_and_stored_expressions_refuse_oidvector`). A plain index that is not unique remains allowed, because no
+comparison uses it.
 
 An independent tester of the fix (a model) confirmed that keys are wrong again as in 0.2.0, which 50957de had hidden for
 new rows. The fix stays, because that commit also broke checks that 0.2.0 got right. The tester found two older

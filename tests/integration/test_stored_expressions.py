@@ -1,5 +1,6 @@
 """Stored expressions keep their meaning after an upgrade, and in the text that clients read."""
 
+import psycopg
 import pytest
 from test_link_failures import get_old_binary
 
@@ -36,13 +37,51 @@ def test_keys_and_predicates_of_vectors_survive_the_upgrade(walshift_binary):
 
 
 @pytest.mark.parametrize("type_name", ["oidvector", "int2vector"])
-def test_constraints_match_a_constructed_vector(connection, type_name):
+def test_existing_constraints_match_a_constructed_vector(walshift_binary, type_name):
     value = f"ARRAY[1, 2]::{type_name}"
     insert = f"INSERT INTO items VALUES (1, {value})"
+    with run_cluster(get_old_binary(), 1, None) as cluster:
+        [node] = cluster.nodes
+        node.execute(f"CREATE TABLE items (id int, v {type_name} CHECK (v = {value}), key"
+                     f" {type_name} UNIQUE); CREATE UNIQUE INDEX ON items (id) WHERE v = {value}")
+        cluster.binary = walshift_binary
+        node.restart()
+        node.execute(f"ALTER TABLE items ADD note text CHECK (note <> ''); {insert}")
+        node.execute("ALTER TABLE items RENAME v TO vector; CREATE INDEX ON items (note)")
+        assert capture_sql_state(node, insert) == "23505"
+
+
+@pytest.mark.parametrize("statement", [
+    "CREATE TABLE vectors (v oidvector PRIMARY KEY)",
+    "CREATE TABLE vectors (v oidvector UNIQUE)",
+    "CREATE TABLE vectors (v oidvector CHECK (v = ARRAY[1, 2]::oidvector))",
+    "ALTER TABLE items ADD PRIMARY KEY (id, v)",
+    "ALTER TABLE items ADD CHECK (ARRAY[id]::oidvector <> '1') NOT VALID",
+    "ALTER TABLE items ADD is_first boolean GENERATED ALWAYS AS (v = '1') STORED",
+    "ALTER TABLE items ALTER key TYPE oidvector USING key::oidvector",
+    "ALTER TABLE items ALTER checked TYPE oidvector USING checked::oidvector",
+    "CREATE UNIQUE INDEX ON items (v)",
+    "CREATE UNIQUE INDEX ON items (id) WHERE v = '1 2'",
+    "CREATE INDEX ON items ((v = '1 2'))",
+    "CREATE PUBLICATION feed FOR TABLE items WHERE (v = '1 2')"])
+def test_new_keys_and_stored_expressions_refuse_oidvector(connection, statement):
     with connection.transaction(force_rollback=True):
-        connection.execute(f"CREATE TABLE items (id int, v {type_name} CHECK (v = {value}));"
-                           f"CREATE UNIQUE INDEX ON items (id) WHERE v = {value}; {insert}")
-        assert capture_sql_state(connection, insert) == "23505"
+        connection.execute("CREATE TABLE items (id int, v oidvector, key text UNIQUE,"
+                           " checked text CHECK (checked IS NOT NULL))")
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="type oidvector in a"):
+            connection.execute(statement)
+
+
+@pytest.mark.parametrize("constraint", ["UNIQUE", "CHECK (v = ARRAY[1, 2]::int2vector)"])
+def test_constraints_compare_int2vector_like_postgresql(connection, postgres, constraint):
+    with postgres.connect() as reference:
+        sql_states = []
+        for session in reference, connection:
+            with session.transaction(force_rollback=True):
+                session.execute(f"CREATE TABLE items (v int2vector {constraint});"
+                                "INSERT INTO items VALUES (ARRAY[1, 2]::int2vector)")
+                sql_states.append(capture_sql_state(session, "INSERT INTO items VALUES ('1 2')"))
+    assert sql_states[1] == sql_states[0]
 
 
 @pytest.mark.parametrize("type_name", ["oidvector", "int2vector"])

@@ -1,8 +1,9 @@
 """Open differences from PostgreSQL in locks, errors and results."""
 
 import pytest
-from test_link_failures import wait_for_lock_wait
+from test_link_failures import get_old_binary, wait_for_lock_wait
 
+from tests.conftest import run_cluster
 from tests.integration.slot_support import SUCCESS, capture_sql_state
 from tests.known_issues.support import check_result, list_open_bugs, mark_open_bug
 
@@ -38,12 +39,6 @@ CASES = {
     "small-sql-differences/distinct-between": (
         "SELECT", "SELECT DISTINCT sum(random()) BETWEEN 1 AND 2 FROM parents"
         " ORDER BY sum(random()) BETWEEN 1 AND 2", SUCCESS, "42P10"),
-    "constraint-misreads-constructed-vector/check": (
-        "SELECT", "CREATE TABLE vectors (v oidvector CHECK (v = ARRAY[1, 2]::oidvector));"
-        " INSERT INTO vectors VALUES ('1 2')", SUCCESS, "23514"),
-    "constraint-misreads-constructed-vector/key": (
-        "SELECT", "CREATE TABLE vectors (v oidvector UNIQUE);"
-        " INSERT INTO vectors VALUES ('1 2'), (ARRAY[1, 2]::oidvector)", "23505", SUCCESS),
 }
 
 
@@ -102,6 +97,20 @@ def test_unused_row_of_a_correlated_with_query_is_not_computed(node):
             b AS NOT MATERIALIZED (SELECT id, 1 / (id - 1) AS ratio FROM a)
         SELECT x.ratio + y.ratio FROM b x, b y WHERE x.id = 2 AND y.id = 2) FROM items o"""),
                  SUCCESS, known_failure="22012")
+
+
+@mark_open_bug("constraint-misreads-constructed-vector")
+@pytest.mark.parametrize("constraint, expected, known_failure", [
+    ("UNIQUE", "23505", SUCCESS), ("CHECK (v = ARRAY[1, 2]::oidvector)", SUCCESS, "23514")])
+def test_existing_constraint_ignores_the_bound_of_a_vector(walshift_binary, constraint, expected,
+                                                           known_failure):
+    with run_cluster(get_old_binary(), 1, None) as cluster:
+        [node] = cluster.nodes
+        node.execute(f"CREATE TABLE vectors (v oidvector {constraint})")
+        cluster.binary = walshift_binary
+        node.restart()
+        insert = "INSERT INTO vectors VALUES ('1 2'), (ARRAY[1, 2]::oidvector)"
+        check_result(capture_sql_state(node, insert), expected, known_failure)
 
 
 @mark_open_bug("constraint-misreads-constructed-vector")

@@ -6,6 +6,7 @@
 #include "sql/binder/deparse.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/time_literals.h"
+#include "sql/ddl/vector_types.h"
 #include "sql/functions/extensions.h"
 #include "sql/functions/function.h"
 #include "sql/parser/options.h"
@@ -128,6 +129,7 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
               "Mutable functions and casts, casts between text and other types, subscripts, "
               "extensions and user-defined types are not allowed.");
     }
+    reject_oidvector(bound.expression, "a row filter");
     if (can_filter_fail(bound.expression)) {
       context.get_session().send_notice(
           NoticeSeverity::kWarning,

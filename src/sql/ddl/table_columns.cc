@@ -9,6 +9,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
+#include "sql/ddl/vector_types.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
 #include "types/cast.h"
@@ -448,7 +449,10 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
     }
   }
   for (const catalog::CheckConstraint& check : table_.checks) {
-    needs_validation_ |= absl::c_linear_search(check.columns, column.number);
+    if (absl::c_linear_search(check.columns, column.number)) {
+      reject_oidvector(type.oid, "a check constraint");
+      needs_validation_ = true;
+    }
   }
 }
 

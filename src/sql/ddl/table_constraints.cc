@@ -7,6 +7,7 @@
 #include "sql/binder/deparse.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
+#include "sql/ddl/vector_types.h"
 #include "sql/ddl/view.h"
 #include "sql/functions/object_names.h"
 #include "sql/parser/parser.h"
@@ -97,6 +98,7 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
 void TableEditor::add_check(const Node& constraint) {
   const Node& expression = constraint["raw_expr"];
   const StandaloneExpression bound = bind_check(expression);
+  reject_oidvector(bound.expression, "a check constraint");
   check_named_sequences(bound.expression, context_.get_session());
   catalog::CheckConstraint check{
       context_.allocate_oid(), constraint["conname"].get_string(),

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "sql/ddl/vector_types.h"
 #include "sql/executor/foreign_keys.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
@@ -45,8 +46,14 @@ void TableEditor::apply_edits() {
 
 void TableEditor::check_index_types() const {
   for (const catalog::Index* index : table_.list_indexes()) {
+    const catalog::Index* old_index =
+        original_ == nullptr ? nullptr : original_->find_index(index->oid);
     for (size_t position = 0; position < index->columns.size(); ++position) {
       const Oid type = table_.get_key_type(*index, position).oid;
+      if (index->is_unique &&
+          (old_index == nullptr || original_->get_key_type(*old_index, position).oid != type)) {
+        reject_oidvector(type, "a primary or unique key");
+      }
       if (type == types::kJson || type == types::kXid) {
         throw Error(sql_state::kUndefinedObject,
                     "data type {} has no default operator class for access method \"btree\"",

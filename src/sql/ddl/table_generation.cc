@@ -4,6 +4,7 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/unicode_conflicts.h"
+#include "sql/ddl/vector_types.h"
 
 namespace walshift::sql::ddl {
 
@@ -25,6 +26,7 @@ void TableEditor::bind_generated_columns() {
     if (!is_immutable(bound.expression)) {
       throw Error(sql_state::kInvalidObjectDefinition, "generation expression is not immutable");
     }
+    reject_oidvector(bound.expression, "a generation expression");
     // The migration to Unicode rules does not compute stored values again.
     if (!context_.get_catalog().has_unicode_rules() &&
         depends_on_rules(table_, catalog::CheckConstraint{.expression = text},

@@ -5,6 +5,7 @@
 #include "sql/binder/deparse.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
+#include "sql/ddl/vector_types.h"
 #include "sql/parser/parser.h"
 
 namespace walshift::sql::ddl {
@@ -37,6 +38,7 @@ void TableEditor::bind_index_expressions(catalog::Index& index) {
       throw Error(sql_state::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE",
                   clause_name);
     }
+    reject_oidvector(bound.expression, fmt::format("an {}", clause_name));
     text = resolve_time_literals(text, bound.expression, context_.get_session());
     columns.insert(bound.columns.begin(), bound.columns.end());
     return bound.expression.type;
