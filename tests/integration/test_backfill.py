@@ -353,6 +353,26 @@ def test_one_poll_returns_many_small_tables(node):
     assert len(consumer.list_events("I")) == 16
 
 
+def test_copy_gets_a_share_behind_a_constant_backlog(node):
+    def insert_note():
+        note_ids.append(len(note_ids))
+        node.execute("INSERT INTO notes VALUES (%s, repeat('x', 1000000))", [note_ids[-1]])
+
+    def follow_consumer():
+        """Keeps the consumer 40 notes behind, which exceeds the sockets' buffers, for 20 notes."""
+        received_count = sum(event.table == "notes" for event in consumer.list_events("I"))
+        while len(note_ids) < min(received_count + 40, 60):
+            insert_note()
+        return received_count == 60
+
+    consumer, note_ids = start_copy(node, "wal2json_2"), []
+    node.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
+    follow_consumer()
+    consumer.stream(node, follow_consumer)
+    # The poll and the start of the stream have each requested three chunks.
+    assert sum(event.table == "items" for event in consumer.list_events("I")) > 48
+
+
 def test_poll_that_is_rolled_back_repeats_its_chunks(node):
     consumer = start_copy(node, "test_decoding")
     with node.connect(autocommit=False) as connection:
