@@ -1,5 +1,6 @@
 """Backfill slots and walshift_resync_table, one rule at a time."""
 
+import contextlib
 import copy
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -139,7 +140,9 @@ def test_chunks_are_repeated_after_a_large_transaction_and_a_crash(start_cluster
 def test_dropped_table_frees_its_space_once_its_chunks_are_confirmed(start_cluster):
     def measure_store():
         node.execute("CHECKPOINT")
-        return sum(path.stat().st_size for path in (node.directory / "store").glob("*.sst"))
+        while True:
+            with contextlib.suppress(FileNotFoundError):  # A compaction has replaced a file.
+                return sum(path.stat().st_size for path in (node.directory / "store").glob("*.sst"))
 
     node = start_cluster(1).nodes[0]
     node.execute("CREATE TABLE items (id int PRIMARY KEY, body text); INSERT INTO items SELECT n,"
