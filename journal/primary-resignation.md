@@ -40,6 +40,11 @@ transfer a minute.
   their connections had closed, 1.2 s later, still gave a write gap of 3.17 s.
 - The election then took 1.9 s, but direct sessions wrote nothing for 7.0 s. They waited 5 s on the former primary
   for an outcome that it could not receive. A node that has resigned now waits 0.6 s, and relays no session.
+- The idle thread alone detected a real quota of 0.03 cores, but not one of 0.1 in 20 s. The likely cause is that
+  each core keeps a remainder of the quota, which is enough for that thread. The group's count of throttled periods
+  now counts as a delay too.
+- Lifting an equal quota from all nodes then caused a transfer: the standbys reported their new limit while the
+  primary's window still had the old one. A raised quota now discards the window.
 
 ## Results
 
@@ -53,4 +58,12 @@ each other.
 | Round trip of 320-400 ms | 2.4 s | 1.67 s | 3.8 s |
 | Stopped for 0.4 s of each 0.5 s | 3.3 s | 0.47 s | 5.5 s |
 
-A real CPU quota was not tried; only the simulator and the detector's unit test cover that case.
+With quotas of control groups (version 1), set by a script on running nodes at 1,000 commits/s, for 20 s:
+
+| Quota, in cores | Commits/s | Result |
+|---|---|---|
+| 0.03 or 0.1, on the primary | 16; 126 | One transfer, and about 1,000/s again after 4-6 s |
+| 0.1, 0.2 or 0.4, on every node | About 110; 300; 700 | No transfer |
+
+Four nodes and an unthrottled load on four cores, with 0, 24 and 80 busy loops on those cores, stayed in their first
+term for 40 s each. That was before throttled periods counted, which needs a quota.

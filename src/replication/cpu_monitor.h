@@ -10,16 +10,14 @@ namespace walshift::replication {
 // delay no sample. Thread-safe.
 class CpuMonitor {
  public:
-  consensus::CpuLoad get_load() const {
-    const LockGuard guard(mutex_);
-    return load_;
-  }
+  consensus::CpuLoad get_load() const;
 
  private:
   [[noreturn]] void sample_delays();
 
   mutable Mutex mutex_;
   consensus::CpuLoad load_ GUARDED_BY(mutex_);
+  int64_t quota_millicores_ GUARDED_BY(mutex_) = INT64_MAX;  // Under which load_ was measured.
   runtime::Worker worker_{"cpu-monitor", [this] { sample_delays(); }};
 };
 

@@ -16,6 +16,9 @@ class StarvationDetector {
     Duration duration{};  // Includes `delay`.
     Duration delay{};
     Duration cpu_time{};  // Of the whole process.
+    // The quota that the process has exhausted, or 0. A core can still have some of it left for the
+    // idle thread, which then sees no delay.
+    uint32_t exhausted_quota_millicores = 0;
   };
 
   void add_sample(Sample sample) {
@@ -34,8 +37,11 @@ class StarvationDetector {
     // The use since the first delay is what the host allows. The earlier use may have been higher.
     Duration recent_duration{};
     Duration recent_cpu_time{};
+    // Even if the use is bursty and below the quota on average, an equal quota would be no better.
+    uint32_t quota_millicores = 0;
     for (const Sample& sample : samples_) {
-      if (sample.delay >= kMinDelay) {
+      quota_millicores = std::max(quota_millicores, sample.exhausted_quota_millicores);
+      if (sample.delay >= kMinDelay || sample.exhausted_quota_millicores > 0) {
         delayed_duration += sample.duration;
         ++delayed_count;
       }
@@ -51,7 +57,8 @@ class StarvationDetector {
         static_cast<uint32_t>(100 * delayed_duration / std::max(total_duration_, kWindowDuration));
     return {.is_starved = percent >= kMinDelayPercent && delayed_count >= kMinDelayedCount,
             .delay_percent = percent,
-            .used_millicores = static_cast<uint32_t>(1000 * recent_cpu_time / recent_duration)};
+            .used_millicores = std::max(
+                quota_millicores, static_cast<uint32_t>(1000 * recent_cpu_time / recent_duration))};
   }
 
  private:

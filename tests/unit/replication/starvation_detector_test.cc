@@ -36,5 +36,14 @@ TEST_F(StarvationDetectorTest, ReportsTheUseUnderAQuotaUntilItEnds) {
   EXPECT_FALSE(detector.get_load().is_starved);
 }
 
+TEST_F(StarvationDetectorTest, ExhaustedQuotaCountsWithoutADelayAndAsTheUse) {
+  for (int index = 0; index < 30; ++index) {
+    detector.add_sample({100ms, 0ms, 10ms, 200});
+    add_samples(1, 0ms);
+  }
+  EXPECT_TRUE(detector.get_load().is_starved);
+  EXPECT_EQ(detector.get_load().used_millicores, 200);
+}
+
 }  // namespace
 }  // namespace walshift::replication
