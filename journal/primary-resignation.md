@@ -62,7 +62,7 @@ With quotas of control groups (version 1), set by a script on running nodes at 1
 
 | Quota, in cores | Commits/s | Result |
 |---|---|---|
-| 0.03 or 0.1, on the primary | 16; 126 | One transfer, and about 1,000/s again after 4-6 s |
+| 0.03 or 0.1, on the primary | 10; 108 | One transfer, and about 1,000/s again after 4-6 s |
 | 0.1, 0.2 or 0.4, on every node | About 110; 300; 700 | No transfer |
 
 Four nodes and an unthrottled load on four cores, with 0, 24 and 80 busy loops on those cores, stayed in their first
