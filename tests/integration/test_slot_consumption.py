@@ -190,6 +190,8 @@ REFUSED_CALLS = [
     *(f"SELECT FROM (SELECT label FROM {items} UNION ALL SELECT 'other') c WHERE label LIKE 'o%'"
       for items in (f"(VALUES ('feed')) v (label), {FEED}", f"{FEED}, lower('FEED') label",
                     f"{FEED} LEFT JOIN (SELECT 'feed' AS label) v ON true",
+                    f"(VALUES ('feed')) v (label) RIGHT JOIN {FEED} ON true",
+                    f"{FEED} FULL JOIN (VALUES ('feed')) v (label) ON true",
                     f"(SELECT DISTINCT slot::text AS label FROM routes) r, {FEED}",
                     f"{FEED}, LATERAL (SELECT 'feed' AS label, upper(data)) v")),
     f"SELECT FROM (SELECT upper(label) AS name FROM ({BRANCHES}) c) d WHERE name = 'FEED'",

@@ -390,6 +390,21 @@ class EffectChecker {
     }
   }
 
+  // Records the side of a RIGHT or FULL join that its condition does not connect to the other.
+  [[gnu::noinline]] void add_outer_join_labels(const FromItem& item) {
+    const Function* function = Usage(item).consuming_function;
+    if (item.kind != FromKind::kJoin || function == nullptr) {
+      return;
+    }
+    for (const FromItem& child : item.children) {
+      VariableSet variables = JoinList(child, std::nullopt).find_unrelated_variables();
+      if (!Usage(item.condition).is_correlated(variables)) {
+        labeled_function_ = function;
+        labels_.merge(variables);
+      }
+    }
+  }
+
   // Records `variable`, which receives `expression`, if it is a label.
   [[gnu::noinline]] void add_label(VariableIndex variable, const Expression& expression) {
     const Usage usage(expression);
@@ -483,6 +498,7 @@ class EffectChecker {
       check_expression(*item.condition, position);
       check_label_use(*item.condition);
     }
+    add_outer_join_labels(item);
     for (const Query* query : list_item_queries(item)) {
       check_query(*query, position);
       add_item_labels(item, *query);
