@@ -23,6 +23,17 @@ A lookup per outer row is safe only if it costs about as much as its rows. Three
 
 An execution keeps the rows of each key, because a join on (`adrelid`, `adnum`) repeats the key for each column.
 
+## Results
+
+Eight sessions repeated one query among 10,000 tables, in the [setup](workload-classes.md#method) of the workload classes. One
+run each, at a load average of 17; the controls' maxima were 10-11 ms. "Before" has no classes either.
+
+| Query of one table's columns | Before: its median; the slowest order, ms | After |
+|---|---|---|
+| `information_schema.columns` by name | 436; 789 | 0.7; 20 |
+| `pg_class` by name, joined to three catalogs | 196; 192 | 0.7; 14 |
+| `information_schema.columns` with `LIKE`, which only yields | 433; 565 | 678; 43 |
+
 ## Cost
 
 Queries of whole catalogs now run as many lookups. The primary's CPU seconds with 5,000 tables, one run each:

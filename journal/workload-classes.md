@@ -55,6 +55,9 @@ effect; it was not measured with cold data.
 
 ## What remains
 
+- **The overload has moved to the consumers.** In a later run, 500 of them were 19 MB behind after 22 MB of WAL, with orders
+  under 21 ms. They used about 1.8 session cores and 1.3 of I/O threads, probably because streams that lag share no output.
+  That run's case of 200 filters had a maximum of 1.7 s, beside a control of 0.55 s, while other work took the cores.
 - The peak could not be compared on this machine: three alternating pairs ranged from 10,600 to 48,800/s with the load
   average (23-70), at 78-97 µs of session threads per transaction with either binary.
 - The 73 ms of 4,000 logins were not profiled. A connection's first step, up to its first packet, is still a transaction.
