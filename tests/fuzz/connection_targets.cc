@@ -9,6 +9,7 @@
 #include "gateway/link_stream.h"
 #include "gateway/output_filter.h"
 #include "node/node.h"
+#include "node/slot_lag.h"
 #include "protocol/handshake.h"
 #include "replication/channel.h"
 #include "server/query_processor.h"
@@ -131,6 +132,8 @@ class Server {
   runtime::EventLoop relay_loop_{"relay"};
   server::RelayService relay_{settings_, node_, sessions_, relay_loop_};
   server::SubscriptionService subscriptions_{node_, settings_};
+  transaction::LockTable standby_locks_;
+  node::SlotLagMeter slot_lag_meter_{node_.get_wal()};
   const server::ServerContext context_{settings_.get_configuration(),
                                        node_,
                                        engine_,
@@ -138,7 +141,9 @@ class Server {
                                        settings_,
                                        accounting_,
                                        relay_,
-                                       subscriptions_};
+                                       subscriptions_,
+                                       standby_locks_,
+                                       slot_lag_meter_};
   Oid user_oid_ = sql::kInitialRoleOid;
 };
 
