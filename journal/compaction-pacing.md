@@ -45,6 +45,33 @@ A fifth updated one row every 50 ms, timed from its schedule. Row counts were ch
 |---|---|---|---|---|---|
 | Before (f3986f7) | 27, 62, 57 | 165,000; 95,000; 140,000 | 808; 2,206; 1,269 | 1,213; 2,444; 1,570 | 55; 19; 31 |
 | After | 28, 53, 67 | 129,000; 103,000; 85,000 | 80; 175; 695 | 151; 294; 829 | 0; 0; 0 |
+| Before, repeated | 16, 19, 27 | 186,000; 185,000; 153,000 | 910; 686; 3,198 | 1,059; 971; 3,585 | 67; 81; 41 |
+| After, with [files per table and Zstandard](table-files.md) and other commits | 17, 16, 44 | 166,000; 158,000; 142,000 | 39; 67; 54 | 107; 174; 84 | 0; 0; 0 |
 
-The load is about a fifth slower over its first minute, in which the old build piles up work. The remaining
-latency was not separated from the machine's load.
+The load is 7-15% slower in the second series, and about a fifth in the first. Whether that is the work that the
+old build piles up, or idle compaction threads, was not examined. The scale model shared the six cores in both.
+
+## The scale model
+
+`bench/scale_model.cc`, divisor 1,024, on tmpfs. A turnover writes a tenth of the store, which is what the level
+above the bottom holds. Write amplification is bytes written to table files per byte of keys and values. RocksDB
+logged no stall in either run.
+
+| Turnover | LZ4, files not cut (d616b88) | Files cut at tables, Zstandard (before c82c98d) |
+|---|---|---|
+| 0.5 | 9.6 | 8.9 |
+| 1 | 11.5 | 10.3 |
+| 1.5 | 12.9 | 10.8 |
+| 2 | 16.4 | 11.5 |
+| 2.25; 2.5; 2.75; 3 | | 13.8; 13.6; 13.5; 13.4 |
+| Modeled size and files at the end | 2,200 GiB; 34,011 | 2,031 GiB; 33,267 |
+| Most files in level 0; most pending | 24; 71 GiB | 26; 62 GiB |
+
+The throttle held the pending work near 60 GiB, 2.7 times the estimated cycle. A backlog lowers the amplification,
+because each compaction moves more. The first run then continued at the divided 20,000 transactions/s. Its backlog
+fell from 53 GiB to 1 within 150 s, at an average of 195 MiB/s. Three more such intervals had amplifications of 23.3,
+19.1 and 16.1 (35, 29 and 24 MiB/s), too short for a steady figure, and at most 3 GiB pending. So the estimate of
+20 GB is an upper bound. All 4,547,612 parcels were correct. The second run was stopped before its check.
+
+Not done: the block cache is still an eighth of the budget, which at 2 TB is less than the filters and indexes.
+Admission follows only the primary's store.

@@ -19,7 +19,8 @@ which models 100 GB. It waited for compactions throughout. Figures are MB writte
 | Elsewhere, but a sequence's counter remains | Yes | 703 | | |
 
 Cutting files at tables saves a fifth whenever several are written. Cutting even the smallest files saved 1% more,
-and would give each small table a file in each level.
+and would give each small table a file in each level. A large table's first file still began with the small tables
+before it, and `DROP` had to read it. Ending such a file at the minimum size too gave 686, 762 and 1,142.
 
 **The applied LSN stays.** That it alone causes the rewrites was a wrong guess. Any second table or index, and any
 key of storage 0 (sequences, statistics, commit times, staged chunks), makes a file of level 0 span the appended
@@ -45,6 +46,18 @@ RocksDB 7.8.3's source shows four hazards. The first two have tests that fail wi
   `oldest-snapshot-sequence` is 0 without snapshots, but also with one of the empty store.
 - `CompactRange` fixes its levels before it waits for running compactions. In the first test, one of those moved
   the table below them, and its space never returned. The reclaimer now measures again, and makes up to three passes.
+
+A table of 3.5 million rows of 500 bytes, with an index and scattered updates, was dropped on one node with
+`memory_budget = 512MB`. One run each, in separately loaded stores:
+
+| Build | Table, MB | Load average | Time until 95% of its files are gone |
+|---|---|---|---|
+| Before | 1,748 | 53 | 20.3 s |
+| After, also with Zstandard | 1,041 | 13 | 0.1 s |
+
+Compactions read 204 MB to drop a table of 100 MB before, and 2-7 MB after. The time with 2 TB, or during a load,
+was not measured. The tombstone can pull a file of the preceding table down through the levels, but only after the
+unlinking.
 
 The saved list of ranges has no sequence numbers, so a range that a restart resumes is read as before.
 
