@@ -16,7 +16,7 @@
   `tests/integration/test_exhausted_resources.py`.
 - **Hung syncs with one of four nodes down:** no safe failover exists. An election needs three durable votes,
   and only two disks work; a vote from memory could be cast again after a power loss. The two standbys remain a
-  commit quorum.
+  commit quorum. Once the absent node is demoted, they also elect: in one run, the transfer came after 9.7 s.
 - **Still open:** a hung read ignores cancellation, because the RocksDB call on the I/O thread uses the
   session's stack, snapshot and iterator (`test_hung_read_is_cancelled` in `tests/known_issues`). The permanent
   write stall of RocksDB before 8.7 has never been observed here, so it has no test and no fix; by the rule for

@@ -24,6 +24,14 @@ def flip_bit(path, offset=None):
         file.write(bytes([original_byte ^ 1]))
 
 
+def suspend_statistics(primary):
+    """Prevents automatic analyses until `primary` restarts.
+
+    An analysis caches a table's rows, on the standbys too, and its snapshot can cause a compaction.
+    """
+    primary.execute("SELECT injection_points_attach('statistics_before_analysis', 'hold')")
+
+
 def write_stable_table_file(node):
     """Takes the node's first checkpoint, and returns a table file that no compaction will replace.
 

@@ -6,7 +6,7 @@ import pytest
 
 from harness.system import wait_until
 from tests.integration.archive_support import change_setting, read_metric, write_wal
-from tests.integration.node_support import flip_bit, write_stable_table_file
+from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
 
 CREATE_ITEMS = """
     CREATE TABLE items (id int PRIMARY KEY, label text);
@@ -21,8 +21,7 @@ def test_node_repairs_what_the_scan_finds(start_cluster, node_index, pattern, da
     cluster = start_cluster(3, SETTINGS)
     node = cluster.nodes[node_index]
     # Otherwise the analysis of the new rows can find the damage first, or cause a compaction.
-    cluster.get_primary().execute(
-        "SELECT injection_points_attach('statistics_before_analysis', 'hold')")
+    suspend_statistics(cluster.get_primary())
     cluster.get_primary().execute(CREATE_ITEMS)
     cluster.wait_for_replay()
     write_stable_table_file(node)

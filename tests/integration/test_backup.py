@@ -12,7 +12,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.system import run_command, wait_until
-from tests.integration.node_support import flip_bit, write_stable_table_file
+from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
 from tests.integration.slot_support import hold_injection_point
 
 WRITER_COUNT = 4
@@ -172,7 +172,7 @@ def test_backup_needs_a_superuser(shared_node, tmp_path):
 def test_corrupt_source_yields_no_backup(cluster, tmp_path, pattern):
     standby = cluster.nodes[1]
     # An analysis could cause a compaction of the damaged file.
-    cluster.nodes[0].execute("SELECT injection_points_attach('statistics_before_analysis', 'hold')")
+    suspend_statistics(cluster.nodes[0])
     cluster.nodes[0].execute("CREATE TABLE items (id int PRIMARY KEY)")
     cluster.nodes[0].execute("INSERT INTO items SELECT generate_series(1, 10000)")
     cluster.wait_for_replay()

@@ -7,6 +7,7 @@ import pytest
 
 from harness.system import wait_until
 from tests.fault.testbed import ProcessFaults
+from tests.integration.node_support import suspend_statistics
 
 HUNG_DELAY_MS = 10**9
 
@@ -122,6 +123,7 @@ def test_no_file_passes_the_local_wal(start_with_faults):
 
 def test_hung_read_transfers_leadership(start_with_faults):
     cluster, primary, faults = start_with_faults()
+    suspend_statistics(primary)
     primary.execute("INSERT INTO items (data) SELECT 'x' FROM generate_series(1, 1000)")
     primary.execute("CHECKPOINT")
     with ThreadPoolExecutor() as executor:

@@ -6,7 +6,7 @@ from harness.system import run_command, wait_until
 from tests.integration.archive_support import (create_backup, get_oldest_lsn, list_archive_files,
                                                read_metric, restore_cluster, wait_for_archive,
                                                write_wal)
-from tests.integration.node_support import flip_bit
+from tests.integration.node_support import flip_bit, suspend_statistics
 
 READ_DIGEST = "SELECT count(*), md5(string_agg(label, '' ORDER BY id)) FROM items"
 
@@ -37,7 +37,7 @@ def seed_node(node, backup, *arguments, check=True):
 
 def test_incremental_backup_copies_only_new_files(node, tmp_path):
     # RocksDB compacts a file again if a snapshot, such as that of an analysis, spanned its flush.
-    node.execute("SELECT injection_points_attach('statistics_before_analysis', 'hold')")
+    suspend_statistics(node)
     insert_items(node, 50_000)
     full = create_backup(node, tmp_path / "full")
     insert_items(node, 100)
@@ -57,6 +57,7 @@ def test_incremental_backup_copies_only_new_files(node, tmp_path):
 def test_damaged_or_unrelated_files_are_not_reused(start_cluster, tmp_path):
     [node], [other_node] = start_cluster(1).nodes, start_cluster(1).nodes
     for server in node, other_node:
+        suspend_statistics(server)
         insert_items(server, 1000)
     damaged = create_backup(node, tmp_path / "damaged")
     unrelated = create_backup(other_node, tmp_path / "unrelated")

@@ -7,6 +7,7 @@ import pytest
 
 from harness.system import wait_until
 from tests.formats.test_unknown_records import find_record, modify_record, replace_byte
+from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
 from tests.integration.test_history_loss import launch_nodes, replace_directory, wait_for_problem
 
 
@@ -101,13 +102,12 @@ def test_read_error_on_the_upstream_causes_no_reseed(start_cluster, tmp_path):
 
 
 def test_single_node_with_a_corrupt_table_file_is_not_healthy(node):
+    suspend_statistics(node)
     node.execute("CREATE TABLE orders AS SELECT md5(id::text) FROM generate_series(1, 20000) id")
-    node.execute("CHECKPOINT")
+    # A compaction that finds the damage stops replay, which ends a single node.
+    path = write_stable_table_file(node)
     node.stop()
-    path = max(node.directory.glob("store/*.sst"), key=lambda file_path: file_path.stat().st_size)
-    data = bytearray(path.read_bytes())
-    data[len(data) // 2] ^= 1
-    path.write_bytes(data)
+    flip_bit(path)
     node.start()
     with pytest.raises(psycopg.errors.DataCorrupted):
         node.execute("SELECT count(*) FROM orders")

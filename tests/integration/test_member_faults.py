@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from harness.system import wait_until
-from tests.integration.node_support import flip_bit, write_stable_table_file
+from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
 from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
                                                  launch_nodes, replace_directory, wait_for_problem)
 
@@ -119,6 +119,7 @@ def test_reseed_needs_no_commit_of_the_new_primary(start_cluster):
     cluster = start_cluster(2)
     primary, standby = cluster.nodes
     create_orders(cluster)
+    suspend_statistics(primary)
     primary.execute("CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 5000) i")
     insert_orders(cluster)
     cluster.wait_for_replay()
@@ -177,6 +178,7 @@ def test_standby_avoids_or_reports_a_source_that_cannot_read_its_wal(start_clust
 def test_repair_continues_after_a_crash(start_cluster, restart_with_faults):
     cluster = start_cluster(3)
     standby = cluster.get_standbys()[0]
+    suspend_statistics(cluster.get_primary())
     cluster.get_primary().execute(
         "CREATE TABLE items AS SELECT md5(i::text) FROM generate_series(1, 5000) i")
     cluster.wait_for_replay()

@@ -12,7 +12,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.system import run_command, wait_until
-from tests.integration.node_support import flip_bit, write_stable_table_file
+from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
 from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
                                                  launch_nodes)
 
@@ -22,6 +22,7 @@ COUNT_ITEMS = "SELECT count(*) FROM items WHERE label = repeat(md5(id::text), 32
 
 def fill_cluster(cluster):
     primary = cluster.get_primary()
+    suspend_statistics(primary)  # Otherwise the last checkpoints could add table files.
     first_segment_name = min(primary.directory.glob("wal/*.wal")).name
     primary.execute("CREATE TABLE items (id int PRIMARY KEY, label text)")
     for start in range(1, 9):  # Eight overlapping table files cause a compaction.
@@ -95,6 +96,7 @@ def test_forced_election_seeds_an_empty_node(start_cluster):
 
 
 def test_backup_refuses_corrupt_filter_partition(node, tmp_path):
+    suspend_statistics(node)
     node.execute("CREATE TABLE items (id int PRIMARY KEY)")
     for start in range(0, 50000, 1000):  # A large transaction would reach the store only later.
         node.execute(f"INSERT INTO items SELECT generate_series({start}, {start + 999})")

@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from harness.system import wait_until
-from tests.integration.node_support import flip_bit
+from tests.integration.node_support import flip_bit, suspend_statistics
 
 PEEK_CHANGES = "SELECT lsn::text, data FROM pg_logical_slot_peek_changes('orders', NULL, NULL)"
 
@@ -173,7 +173,7 @@ def corrupt_table_file(node):
 def create_numbers(cluster):
     primary = cluster.get_primary()
     # An analysis could cache the damaged rows, or find the damage first.
-    primary.execute("SELECT injection_points_attach('statistics_before_analysis', 'hold')")
+    suspend_statistics(primary)
     primary.execute("CREATE TABLE numbers (id int PRIMARY KEY)")
     primary.execute("INSERT INTO numbers SELECT id FROM generate_series(1, 50000) id")
     cluster.wait_for_replay()

@@ -54,7 +54,9 @@ def check_warmth(node):
 
 
 @pytest.fixture
-def loaded_cluster(start_cluster):
+def loaded_cluster(start_cluster, monkeypatch):
+    # An analysis by any primary would cache cold rows, or add to the measured page reads.
+    monkeypatch.setenv("WALSHIFT_HELD_POINT", "statistics_before_analysis")
     cluster = start_cluster(3)
     primary = cluster.get_primary()
     primary.execute("CREATE TABLE items (id int PRIMARY KEY, code int, count int, note text)")

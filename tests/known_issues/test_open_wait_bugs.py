@@ -52,9 +52,9 @@ def test_dead_standby_of_two_nodes_stops_no_commit(start_cluster, connect):
 def test_hung_syncs_move_the_primary_while_a_node_is_down(cluster, restart_with_faults, stack):
     faults = restart_with_faults(cluster.get_primary())
     *standbys, dead_standby = cluster.get_standbys()
-    dead_standby.kill()  # Trigger.
     session = RawSession(stack, cluster.get_primary())
     stack.callback(setattr, faults, "sync_delay_ms", 0)
+    dead_standby.kill()  # Trigger. Its demotion after 9.6 s allows the transfer.
     faults.sync_delay_ms = HUNG_DELAY_MS
     session.send_request(CREATE_TABLE)
     # The transfer is due after 4.8 s.
