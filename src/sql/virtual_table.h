@@ -12,6 +12,10 @@
 #include "types/type.h"
 #include "types/value.h"
 
+namespace walshift::catalog {
+class Catalog;
+}
+
 namespace walshift::sql {
 
 class SessionContext;
@@ -44,8 +48,9 @@ struct VirtualTable {
   // Called at most once per execution of a statement, possibly by several sessions at once.
   std::function<VirtualRows(SessionContext&)> read_rows;
   // Required if a column has a key role. Returns at least the rows that match all keys, of which
-  // each role has at most one. An execution can call it for many keys.
-  std::function<VirtualRows(SessionContext&, std::span<const VirtualKey>)> read_rows_by_keys{};
+  // each role has at most one. An execution can call it for many keys, always with one catalog.
+  std::function<VirtualRows(SessionContext&, const catalog::Catalog&, std::span<const VirtualKey>)>
+      read_rows_by_keys{};
 };
 
 // Add all tables before the first session starts; the const methods are then thread-safe. Pointers

@@ -1,6 +1,8 @@
 """Scans of system relations by name or OID, and their cancellation."""
 
+import os
 import re
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -57,6 +59,35 @@ def test_lookups_return_the_rows_of_a_full_scan(session, relation):
         assert fetch_rows(query + "= %s", None) == []
         assert fetch_rows(f"SELECT r.{column}, r.* FROM (SELECT DISTINCT {column} FROM {relation} "
                           f"LIMIT 10000) d JOIN {relation} r USING ({column})") == rows
+
+
+@pytest.mark.parametrize("is_own_drop", [True, False])
+def test_cursor_keeps_its_catalog_after_a_drop(node, is_own_drop):
+    with node.connect() as connection:
+        connection.execute("CREATE TABLE kept (kept_id int); CREATE TABLE gone (gone_id int)")
+        connection.execute("""BEGIN; DECLARE columns CURSOR FOR
+                              SELECT attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+                              WHERE relname IN ('kept', 'gone')""")
+        assert connection.execute("FETCH 1 FROM columns").fetchall() == [("kept_id",)]
+        (connection if is_own_drop else node).execute("DROP TABLE gone")
+        assert connection.execute("SELECT to_regclass('gone')").fetchall() == [(None,)]
+        assert connection.execute("FETCH ALL FROM columns").fetchall() == [("gone_id",)]
+
+
+def test_lookups_with_many_keys_use_bounded_memory(node):
+    def read_peak_memory_kib():
+        return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1])
+
+    query = """SELECT sum((SELECT count(*) FROM pg_attribute
+                           WHERE attrelid = ANY(ARRAY['pg_class'::regclass::oid, key::oid])))
+               FROM generate_series(1000001, 1000000 + %s) key"""
+    with node.connect() as connection:
+        [(column_count,)] = connection.execute(query, [1])
+        connection.execute(query, [1000])
+        initial_kib = read_peak_memory_kib()
+        assert connection.execute(query, [8000]).fetchall() == [(8000 * column_count,)]
+        if "ASAN_OPTIONS" not in os.environ:  # The sanitizer retains freed memory.
+            assert read_peak_memory_kib() - initial_kib < 64 << 10
 
 
 @pytest.fixture

@@ -1,6 +1,6 @@
 #include "sql/executor/sources.h"
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 
@@ -32,11 +32,30 @@ RowStream open_function_stream(const RowFunction& function, Execution& execution
   }
 }
 
-// Reads the rows of each combination of key values once per execution.
-const VirtualRows& read_virtual_rows(const VirtualTableScan& scan, Execution& execution) {
+using VirtualRowsPtr = std::shared_ptr<const VirtualRows>;
+
+// The recent results of one scan, by encoded key values.
+struct LookupCache {
+  static constexpr size_t kMaxRowCount = 16384;
+
+  absl::flat_hash_map<std::string, VirtualRowsPtr> results;
+  size_t row_count = 0;  // Each result counts as one more row.
+};
+
+// The transaction's catalog can change between two fetches of a cursor, but this one does not.
+const catalog::Catalog& get_lookup_catalog(Execution& execution) {
+  static constexpr char kStateKey = 0;
+  return *execution.get_state(&kStateKey,
+                              [&] { return execution.get_transaction().get_catalog(); });
+}
+
+VirtualRowsPtr read_virtual_rows(const VirtualTableScan& scan, Execution& execution) {
   const VirtualTable& table = *scan.item->virtual_table;
+  const catalog::Catalog& catalog = get_lookup_catalog(execution);
   if (scan.keys.empty()) {
-    return execution.get_state(&table, [&] { return table.read_rows(execution.get_session()); });
+    return execution.get_state(&table, [&] {
+      return std::make_shared<const VirtualRows>(table.read_rows(execution.get_session()));
+    });
   }
   std::vector<VirtualKey> keys;
   std::string encoded_keys;
@@ -53,13 +72,17 @@ const VirtualRows& read_virtual_rows(const VirtualTableScan& scan, Execution& ex
     }
     keys.push_back({key.role, key.has_names, std::move(values)});
   }
-  auto& results = execution.get_state(
-      scan.keys.data(), [] { return absl::node_hash_map<std::string, VirtualRows>(); });
-  if (const auto entry = results.find(encoded_keys); entry != results.end()) {
+  LookupCache& cache = execution.get_state(scan.keys.data(), [] { return LookupCache(); });
+  if (const auto entry = cache.results.find(encoded_keys); entry != cache.results.end()) {
     return entry->second;
   }
-  return results.emplace(encoded_keys, table.read_rows_by_keys(execution.get_session(), keys))
-      .first->second;
+  if (cache.row_count >= LookupCache::kMaxRowCount) {
+    cache = {};
+  }
+  auto rows = std::make_shared<const VirtualRows>(
+      table.read_rows_by_keys(execution.get_session(), catalog, keys));
+  cache.row_count += rows->size() + 1;
+  return cache.results[encoded_keys] = std::move(rows);
 }
 
 }  // namespace
@@ -77,7 +100,8 @@ RowStream ValuesScan::open_stream(Execution& execution) const {
 }
 
 RowStream VirtualTableScan::open_stream(Execution& execution) const {
-  for (const types::Row& row : read_virtual_rows(*this, execution)) {
+  const VirtualRowsPtr rows = read_virtual_rows(*this, execution);
+  for (const types::Row& row : *rows) {
     runtime::yield_if_due();
     const std::span<types::Value> variables = execution.get_variables(item->variables);
     WALSHIFT_CHECK(row.size() + 1 == variables.size());

@@ -28,15 +28,20 @@ struct Relation {
     }
   }
 
-  VirtualRows read_rows(SessionContext& session, std::span<const types::Value> arguments,
-                        std::span<const VirtualKey> keys = {}) const {
+  VirtualRows read_rows(SessionContext& session, std::span<const types::Value> arguments) const {
+    const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
+    return read_selected_rows(session, *catalog, arguments, {});
+  }
+
+  VirtualRows read_selected_rows(SessionContext& session, const catalog::Catalog& catalog,
+                                 std::span<const types::Value> arguments,
+                                 std::span<const VirtualKey> keys) const {
     if (add_rows == nullptr) {
       return {};
     }
-    const catalog::CatalogPtr catalog = session.get_transaction().get_catalog();
-    const RelationSelection selection(*catalog, keys);
+    const RelationSelection selection(catalog, keys);
     RowBuilder builder(columns, defaults, session, arguments, selection);
-    add_rows(*catalog, builder);
+    add_rows(catalog, builder);
     return builder.release_rows();
   }
 
@@ -81,8 +86,9 @@ void add_relations(VirtualTableRegistry& registry, std::string_view schema_name,
     registry.add_table(
         {std::string(schema_name), std::string(definition.name), definition.oid, relation->columns,
          [relation](SessionContext& session) { return relation->read_rows(session, {}); },
-         [relation](SessionContext& session, std::span<const VirtualKey> keys) {
-           return relation->read_rows(session, {}, keys);
+         [relation](SessionContext& session, const catalog::Catalog& catalog,
+                    std::span<const VirtualKey> keys) {
+           return relation->read_selected_rows(session, catalog, {}, keys);
          }});
   }
 }
