@@ -9,6 +9,7 @@ import pytest
 
 from harness.server import format_lsn, parse_lsn
 from harness.system import wait_until
+from tests.integration.node_support import suspend_statistics
 from tests.integration.test_decoding import peek_changes
 
 OPTIONS = "proto_version=1 publication_names=p"
@@ -68,6 +69,8 @@ def test_update_delivers_an_unchanged_large_value(publisher):
 
 
 def test_publication_of_idle_tables_retains_no_wal(publisher):
+    # restart_lsn advances by at least 64 KiB, so it would stop before an analysis's record.
+    suspend_statistics(publisher)
     with open_stream(publisher) as stream:
         publisher.execute("CREATE TABLE unpublished (id int)")
         publisher.execute("INSERT INTO unpublished SELECT generate_series(1, 10000)")
