@@ -38,7 +38,17 @@ unknown outcome. The figures are each drill's slowest transaction, in ms.
 In run 1, the misses of the first five drills each belong to one client machine; the other two saw at most 140 ms,
 or 623 ms in the kill. The two later misses hit all clients while the node with the most steal was the primary. Steal
 was recorded per second only in run 2, whose miss came with 14% on the new primary and 17% on a client. So steal is
-the likely cause, but that is a correlation. The server does not yet tolerate a starved primary.
+the likely cause, but that is a correlation.
+
+Two more runs had zones (a, a, b, c) and other VMs. Both passed the checker, with no disconnect or unknown outcome.
+
+| Commit; mean steal on nodes, clients | No fault | Switchover | SIGKILL |
+|---|---|---|---|
+| 0433ab7; 4-22%, 4-9% | 63, 58, **1,217**, 99 | **1,412**, **217**, 180, 148 | **1,791**, **2,219**, 461, **663** |
+| 14bbea7; 1-3%, 1-6% | 55, 64, **202**, 43 | 137, 194, 137, 109 | 444, 398, 486, 422 |
+
+The four misses above 1 s had a node with 40-60% steal in its worst second as the old or new primary. The 202 ms came with 37% on the
+primary. No run met every bound. 14bbea7 has the transfer for starvation, which these short bursts did not trigger.
 
 ## Peak on one machine
 
@@ -51,6 +61,22 @@ Steal spoiled most runs of this attempt. Commits/s, with the steal in parenthese
 | 55,657 (25%) | 41,960 (29%) |
 | 48,297 (26%) | 80,120 (17%) |
 | 125,232 (0%) | 122,991 (0.1%) |
+
+So did it in a second attempt, after workload classes, time accounting and admission:
+
+| 2f34b4c | 839f5b5 |
+|---|---|
+| 65,402 (20%) | 79,852 (11%) |
+| 55,739 (22%) | 82,285 (15%) |
+| 79,142 (10%) | 73,025 (13%) |
+| 73,392 (15%) | 79,378 (12%) |
+
+## Duration of CI
+
+With an empty compiler cache on 32 cores, `.ci/run` took 15.5 minutes at 14bbea7, without the installation of Debian's
+packages: 8.6 for the linters, five builds and the unit tests, and 6.9 for 3,689 cluster tests. The unit tests run beside
+the later builds, each seed of the consensus simulation is a case that a shard can take, and pytest has a worker for
+every second core instead of every third. The cluster tests do not overlap the builds, because elections depend on timeouts.
 
 ## Faults that the merge would have caused
 

@@ -190,3 +190,167 @@ primary, admission by replay cost, and then the 7 ms between two statements, whi
   attempt, and gives the consumers' lag by machine.
 
 The next run should use 40,000/s or more sessions, so that each phase starts without a backlog.
+
+## Second run, at 40,000/s
+
+The first run saturated its clients, and its limit was invalid. This one asks where the time goes at a lower rate, after
+admission by replay cost: commit 14bbea7, `--rate 40000`, other VMs with under 5% steal. It had no violation in 5,690,054
+commits.
+
+| Clients | limit | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| commits/s | 39,940 | 41,082 | 40,058 | 39,925 | 39,236 | 33,347 | 35,030 | 37,551 | 37,730 | 30,491 |
+| p50, ms | 5.68 | 75.5 | 91.9 | 37 | 123 | 1,388 | 2,888 | 3,576 | 4,929 | 7,496 |
+| p99, ms | 32.6 | 990 | 1,306 | 624 | 1,286 | 3,737 | 5,143 | 5,775 | 7,491 | 9,097 |
+| p99.9, ms | 37.6 | 1,084 | 1,406 | 775 | 1,494 | 3,990 | 5,245 | 5,911 | 7,756 | 9,204 |
+| maximum, ms | 43.4 | 1,145 | 1,452 | 832 | 1,620 | 4,122 | 5,289 | 5,973 | 7,900 | 9,240 |
+| order p50, ms | 23.3 | 116 | 134 | 103 | 169 | 1,449 | 2,958 | 3,634 | 5,017 | 7,561 |
+| order p99, ms | 35.5 | 1,054 | 1,374 | 672 | 1,362 | 3,822 | 5,225 | 5,852 | 7,580 | 9,147 |
+| scan p50, ms | 5.12 | 32.9 | 42.3 | 28.2 | 69.8 | 1,357 | 2,852 | 3,541 | 4,914 | 7,470 |
+| scan p99, ms | 8.47 | 963 | 1,280 | 562 | 1,247 | 3,731 | 5,126 | 5,750 | 7,460 | 9,055 |
+| round trip and sync, ms | 2.16 | | | | | | | | | |
+| errors | | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| mode switches | | | 24 | | | | | | | |
+| consumers' p50 lag, ms | | | | 11.3 | 12.3 | 18.7 | 11.7 | 11.6 | 12 | 11.1 |
+| consumers' p99 lag, ms | | | | 43.4 | 30.9 | 44.2 | 29.9 | 34.3 | 31.6 | 28 |
+| finished copies | | | | | 4 | | | | | |
+| imported rows | | | | | | 227,000 | | | | |
+| imported rows/s | | | | | | 22,253 | | | | |
+| finished reports | | | | | | | 0 | | | |
+| finished index builds | | | | | | | | 0 | | |
+| index build, s | | | | | | | | 9.97 | | |
+| logins, s | | | | | | | | | 3.43 | |
+| switchover, s | | | | | | | | | | 3.67 |
+
+| Mean latency, ms | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fastest 90%: waiting for a session | 115 | 151 | 9.99 | 194 | 1,241 | 2,925 | 3,670 | 4,365 | 6,676 |
+| fastest 90%: earlier statements | 21.8 | 24.6 | 20.9 | 26.2 | 27.9 | 32 | 28.6 | 30.5 | 32.4 |
+| fastest 90%: committing statement | 26.8 | 29.1 | 25.3 | 30 | 42.8 | 35.2 | 32 | 35.6 | 35.5 |
+| slowest 1%: waiting for a session | 955 | 1,249 | 588 | 1,297 | 3,800 | 5,094 | 5,755 | 7,533 | 9,054 |
+| slowest 1%: earlier statements | 58.7 | 71.6 | 65.8 | 52.2 | 39.5 | 69.5 | 46.8 | 56.2 | 53 |
+| slowest 1%: committing statement | 26.7 | 31.7 | 32.6 | 42.8 | 39.5 | 32.7 | 33.1 | 39.9 | 31.1 |
+
+| Primary's sessions, us per commit | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| transaction/CPU/Cpu | 174 | 165 | 177 | 157 | 192 | 171 | 163 | 155 | 188 |
+| transaction/Client/ClientRead | 16,120 | 18,937 | 16,264 | 20,113 | 19,916 | 22,959 | 21,940 | 22,104 | 24,045 |
+| transaction/IO/WalSync | 2,562 | 2,847 | 2,127 | 1,637 | 1,955 | 2,145 | 2,042 | 2,492 | 1,344 |
+| transaction/IPC/CommitDependency | 78.6 | 71.4 | 94.7 | 81.7 | 158 | 88.2 | 109 | 122 | 113 |
+| transaction/IPC/SyncRep | 1,515 | 1,987 | 2,672 | 3,122 | 3,459 | 2,815 | 2,832 | 2,207 | 2,917 |
+| transaction/IPC/WalApply | 5,419 | 5,092 | 5,906 | 4,917 | 12,345 | 5,599 | 11,373 | 7,339 | 6,838 |
+| transaction/Lock/tuple | 10 | 47.7 | 43.8 | 10.3 | 90.5 | 12.5 | 48.5 | 84.8 | 90.3 |
+| transaction/Scheduler/CpuQueue | 15,069 | 13,955 | 12,636 | 13,403 | 16,042 | 18,441 | 15,218 | 13,729 | 17,345 |
+| stream/Client/WalSenderWaitForWal | 0 | 2.75 | 0 | 0 | 0 | 0 | 0 | 0 | 58.6 |
+| background/CPU/Cpu | 0 | 0 | 0 | 0 | 13.4 | 24.4 | 12.4 | 0 | 0 |
+| background/IPC/WalApply | 0 | 0 | 0 | 0 | 1.97 | 0 | 7.08 | 0 | 0 |
+| background/Scheduler/Admission | 0 | 0 | 0 | 0 | 7.88 | 0 | 0 | 0 | 0 |
+| background/Scheduler/CpuQueue | 0 | 0 | 0 | 0 | 1.93 | 0 | 1.61 | 0 | 0 |
+| transaction/Scheduler/Admission | 0 | 0 | 0 | 0 | 103 | 0 | 0 | 0 | 0 |
+| background/IO/IoPool | 0 | 0 | 0 | 0 | 0 | 2.8 | 0 | 0 | 0 |
+| background/IO/WalSync | 0 | 0 | 0 | 0 | 0 | 0 | 1.55 | 0 | 0 |
+| background/IPC/SyncRep | 0 | 0 | 0 | 0 | 0 | 0 | 4.04 | 0 | 0 |
+| transaction/Timeout/PgSleep | 0 | 0 | 0 | 0 | 0 | 0 | 1.95 | 0 | 0 |
+| stream/CPU/Cpu | 0 | 0.281 | 0 | 0 | 0 | 0 | 0 | 0 | 22.9 |
+| stream/Scheduler/CpuQueue | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 9.02 |
+
+| Mean commit in the primary, ms | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fastest 90%: append | 0.054 | 0.061 | 0.048 | 0.049 | 0.08 | 0.061 | 0.053 | 0.068 | 0.077 |
+| fastest 90%: local_sync | 2.08 | 2.49 | 2.14 | 2.33 | 3.33 | 2.63 | 2.32 | 2.3 | 2.48 |
+| fastest 90%: quorum | 2.89 | 2.93 | 2.79 | 3.07 | 3.2 | 2.9 | 2.91 | 3.06 | 3.01 |
+| fastest 90%: apply | 3.44 | 3.78 | 3.25 | 3.4 | 13.3 | 4.61 | 4.38 | 4.66 | 5.1 |
+| fastest 90%: wakeup | 3.52 | 3.83 | 3.04 | 3.99 | 4.39 | 4.77 | 4.44 | 4.09 | 5.86 |
+| slowest 1%: append | 0.128 | 0.115 | 0.091 | 0.102 | 14.8 | 0.57 | 0.3 | 0.166 | 0.118 |
+| slowest 1%: local_sync | 2.54 | 4.04 | 2.6 | 3.57 | 5.24 | 2.7 | 3.64 | 3.2 | 3.35 |
+| slowest 1%: quorum | 4.62 | 4.22 | 4.06 | 4.51 | 2.86 | 2 | 3.56 | 4.38 | 4 |
+| slowest 1%: apply | 13 | 12 | 19.5 | 11.7 | 45.8 | 56 | 11.6 | 12.4 | 10.7 |
+| slowest 1%: wakeup | 4.3 | 4.56 | 3.65 | 4.37 | 3.5 | 4.05 | 5.54 | 4.54 | 6.91 |
+
+| Primary's threads, cores | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| all | 4.45 | 4.68 | 4.37 | 4.74 | 5.46 | 5.29 | 4.99 | 5.09 | 5.18 |
+| all, us per commit | 108 | 117 | 110 | 121 | 164 | 151 | 133 | 135 | 170 |
+| replay | 0.328 | 0.327 | 0.332 | 0.337 | 0.49 | 0.332 | 0.346 | 0.32 | 0.248 |
+| replication | 0.168 | 0.184 | 0.223 | 0.219 | 0.207 | 0.21 | 0.232 | 0.213 | 0.199 |
+| rocksdb:high | 0.075 | 0.086 | 0.092 | 0.079 | 0.19 | 0.108 | 0.16 | 0.024 | 0.072 |
+| session | 3.74 | 3.68 | 3.59 | 3.77 | 3.82 | 3.97 | 3.94 | 3.57 | 3.18 |
+| wal-flush | 0.104 | 0.116 | 0.106 | 0.107 | 0.139 | 0.109 | 0.106 | 0.103 | 0.093 |
+| replay, waiting for a core | 0.279 | 0.283 | 0.297 | 0.278 | 0.286 | 0.302 | 0.295 | 0.32 | 0.311 |
+| replication, waiting for a core | 0.408 | 0.41 | 0.421 | 0.422 | 0.476 | 0.474 | 0.426 | 0.463 | 0.45 |
+| rocksdb:high, waiting for a core | 0.02 | 0.021 | 0.027 | 0.02 | 0.095 | 0.046 | 0.049 | 0.006 | 0.02 |
+| session, waiting for a core | 3.06 | 3.09 | 3.18 | 3.04 | 3.13 | 3.04 | 2.97 | 3.18 | 3.15 |
+| timer, waiting for a core | 0.026 | 0.025 | 0.024 | 0.027 | 0.039 | 0.03 | 0.024 | 0.031 | 0.036 |
+| wal-flush, waiting for a core | 0.209 | 0.201 | 0.179 | 0.182 | 0.223 | 0.188 | 0.182 | 0.195 | 0.192 |
+| rocksdb:low | 0 | 0.214 | 0 | 0.183 | 0.578 | 0.336 | 0 | 0.825 | 0.895 |
+| statistics | 0 | 0.026 | 0 | 0 | 0 | 0 | 0 | 0 | 0.283 |
+| rocksdb:low, waiting for a core | 0 | 0.077 | 0 | 0.047 | 0.161 | 0.081 | 0 | 0.075 | 0.103 |
+| io | 0.001 | 0.014 | 0.002 | 0.002 | 0.003 | 0.192 | 0.006 | 0.003 | 0.137 |
+| io, waiting for a core | 0.002 | 0.015 | 0.002 | 0.002 | 0.003 | 0.123 | 0.004 | 0.002 | 0.202 |
+| key-filter | 0.003 | 0.006 | 0.005 | 0.01 | 0.007 | 0.004 | 0.188 | 0.007 | 0.004 |
+| key-filter, waiting for a core | 0.002 | 0.004 | 0.003 | 0.004 | 0.006 | 0.003 | 0.033 | 0.002 | 0.008 |
+| hot-set-loader | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0.024 |
+| hot-set-server | 0.002 | 0.002 | 0.002 | 0.002 | 0.001 | 0.002 | 0.002 | 0.002 | 0.022 |
+| hot-set-loader, waiting for a core | 0.002 | 0.004 | 0.003 | 0.002 | 0.003 | 0.003 | 0.002 | 0.002 | 0.022 |
+| hot-set-server, waiting for a core | 0.002 | 0.002 | 0.005 | 0.004 | 0.003 | 0.004 | 0.004 | 0.003 | 0.034 |
+| statistics, waiting for a core | 0 | 0.016 | 0 | 0 | 0 | 0 | 0 | 0 | 0.232 |
+
+| Primary's machine | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| user cores | 4.06 | 4.23 | 3.95 | 4.34 | 4.88 | 4.76 | 4.55 | 4.64 | 4.52 |
+| system cores | 1.44 | 1.47 | 1.62 | 1.44 | 1.46 | 1.48 | 1.37 | 1.4 | 1.52 |
+| interrupt cores | 0.272 | 0.264 | 0.284 | 0.246 | 0.222 | 0.239 | 0.229 | 0.24 | 0.254 |
+| idle cores | 1.59 | 1.52 | 1.59 | 1.37 | 1.02 | 1.01 | 1.27 | 1.19 | 1.31 |
+| I/O wait cores | 0.31 | 0.266 | 0.3 | 0.259 | 0.177 | 0.207 | 0.241 | 0.237 | 0.18 |
+| stolen cores | 0.042 | 0.042 | 0.032 | 0.12 | 0.08 | 0.175 | 0.144 | 0.133 | 0.081 |
+| sent MB/s | 19.5 | 32.3 | 37 | 36.3 | 48.1 | 32.9 | 41.5 | 35.1 | 76.7 |
+| received MB/s | 9.89 | 9.45 | 9.69 | 9.23 | 7.76 | 8.11 | 8.76 | 8.73 | 7.81 |
+| disk MB/s | 27 | 42.2 | 41.5 | 48.3 | 68.1 | 60.9 | 44.7 | 55.8 | 65.4 |
+| disk reads/s | 25.9 | 9.2 | 8.35 | 20.6 | 29.3 | 13.4 | 0.1 | 0.8 | 10.1 |
+| disk writes/s | 2,744 | 2,672 | 2,890 | 2,709 | 2,278 | 2,651 | 2,734 | 2,864 | 2,553 |
+
+| Machines, whole run | client 0 | client 1 | client 2 | node0 | node1 | node2 | node3 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| user cores | 1.08 | 0.795 | 0.75 | 1.36 | 1.01 | 1.07 | 4.19 |
+| system cores | 1.4 | 1.1 | 1.06 | 0.815 | 0.568 | 0.702 | 1.42 |
+| interrupt cores | 0.654 | 0.555 | 0.522 | 0.17 | 0.106 | 0.135 | 0.246 |
+| idle cores | 4.39 | 4.94 | 5.4 | 5.06 | 6.02 | 5.52 | 1.61 |
+| I/O wait cores | 0 | 0 | 0 | 0.374 | 0.191 | 0.368 | 0.255 |
+| stolen cores | 0.281 | 0.395 | 0.064 | 0.099 | 0.069 | 0.177 | 0.075 |
+| sent MB/s | 3.06 | 3.17 | 3.34 | 77.4 | 41.4 | 41.4 | 33 |
+| received MB/s | 67.2 | 43.1 | 43.1 | 12.8 | 12.9 | 12.9 | 9.17 |
+| disk MB/s | 0.001 | 0.005 | 0.005 | 50.5 | 46.6 | 46.9 | 49.5 |
+| disk reads/s | 0.017 | 0.208 | 0.325 | 13.4 | 13.6 | 13.3 | 12.2 |
+| disk writes/s | 0.125 | 0.142 | 0.142 | 1,911 | 1,518 | 1,654 | 2,640 |
+| gateway, cores | 1.32 | 1.07 | 0.998 | | | | |
+| load generator, cores | 0.933 | 0.84 | 0.811 | | | | |
+| gateway, waiting for a core | 0.636 | 0.375 | 0.268 | | | | |
+| load generator, waiting for a core | 0.429 | 0.294 | 0.232 | | | | |
+| node1, cores | | | | 1.71 | | | |
+| node1, waiting for a core | | | | 0.317 | | | |
+| node2, cores | | | | | 1.27 | | |
+| node2, waiting for a core | | | | | 0.021 | | |
+| node3, cores | | | | | | 1.36 | |
+| node3, waiting for a core | | | | | | 0.028 | |
+| node4, cores | | | | | | | 4.64 |
+| node4, waiting for a core | | | | | | | 4.03 |
+
+- alone: the longest attempt took 206 ms, at 8.3 s. Mean sessions in that second: transaction/Client/ClientRead 834, transaction/Scheduler/CpuQueue 604, transaction/IPC/WalApply 300
+- switches: the longest attempt took 244 ms, at 24.2 s. Mean sessions in that second: transaction/Client/ClientRead 1,061, transaction/Scheduler/CpuQueue 447, transaction/IPC/WalApply 311
+- consumers: the longest attempt took 220 ms, at 55.9 s. Mean sessions in that second: transaction/Client/ClientRead 733, transaction/IPC/WalApply 309, transaction/Scheduler/CpuQueue 213
+- copy: the longest attempt took 211 ms, at 65.9 s. Mean sessions in that second: transaction/Client/ClientRead 480, transaction/IPC/SyncRep 309, transaction/Scheduler/CpuQueue 124
+- import: the longest attempt took 305 ms, at 73.0 s. Mean sessions in that second: transaction/Client/ClientRead 576, transaction/IPC/WalApply 356, transaction/Scheduler/CpuQueue 305
+- reports: the longest attempt took 286 ms, at 82.3 s. Mean sessions in that second: transaction/Client/ClientRead 1,462, transaction/Scheduler/CpuQueue 1,124, transaction/IPC/SyncRep 285
+- index: the longest attempt took 299 ms, at 92.1 s. Mean sessions in that second: transaction/Client/ClientRead 1,254, transaction/IPC/WalApply 799, transaction/Scheduler/CpuQueue 470
+- logins: the longest attempt took 243 ms, at 107.7 s. Mean sessions in that second: transaction/Client/ClientRead 898, transaction/IPC/WalApply 422, transaction/Scheduler/CpuQueue 323
+- switchover: the longest attempt took 749 ms, at 113.8 s. Mean sessions in that second: stream/Client/WalSenderWaitForWal 3.16, stream/Scheduler/CpuQueue 0.429, stream/CPU/Cpu 0.143
+- p99 by client machine, ms: 8,927, 7,869, 5,913
+- p99 lag of its consumers, ms: 39.4, 43, 34
+
+- **The primary saturated at 40,000/s.** It needed 108 us per commit, against 75 in the first run. Replay's cost per commit
+  rose by the same factor of 1.4, which suggests a slower processor, but the two commits were not compared on one machine.
+- **The CPU queue is the largest wait in the server,** at 13-18 ms per commit. Session threads again spent three cores' time
+  runnable while 1.0-1.6 cores idled, now with almost no steal. So steal does not explain that; its cause is still unknown.
+- **Admission bounded the import's effect on commits:** the slowest 1% waited 46 ms for replay, against 98 ms, and the import
+  ran at 22,000 rows/s instead of 55,000. No attempt took over 305 ms outside the switchover. The rest of the latency is the
+  clients' backlog, which a saturated primary cannot work off.

@@ -48,7 +48,7 @@ def test_dead_standby_of_two_nodes_stops_no_commit(start_cluster, connect):
     assert poll_response(session, 1) and session.pgconn.get_result().command_status
 
 
-@mark_open_bug("degraded-primary-keeps-role")
+@mark_open_bug("degraded-primary-keeps-role", is_race=True)
 def test_hung_syncs_move_the_primary_while_a_node_is_down(cluster, restart_with_faults, stack):
     faults = restart_with_faults(cluster.get_primary())
     *standbys, dead_standby = cluster.get_standbys()
