@@ -71,6 +71,19 @@ So did it in a second attempt, after workload classes, time accounting and admis
 | 79,142 (10%) | 73,025 (13%) |
 | 73,392 (15%) | 79,378 (12%) |
 
+A third attempt had less:
+
+| 2f34b4c | 0e03fac |
+|---|---|
+| 104,999 (4.7%) | 96,971 (7.4%) |
+| 93,184 (10%) | 70,460 (17%) |
+| 75,131 (15%) | 80,279 (13%) |
+| 110,986 (3.0%) | 107,246 (3.1%) |
+| 110,303 (3.3%) | 93,600 (7.5%) |
+
+The two pairs with equal, low steal put the merged server 2-3% below 2f34b4c, with a busier machine. The cause was not
+measured. Candidates are `retain_key_updates`, two more short locks per writing transaction, and the time accounting.
+
 ## Duration of CI
 
 With an empty compiler cache on 32 cores, `.ci/run` took 15.5 minutes at 14bbea7, without the installation of Debian's

@@ -52,7 +52,7 @@ Command decode_command(std::string_view payload) {
   return codec::decode<Command>(payload, "a slot operation");
 }
 
-bool is_backfill_command(std::string_view payload) {
+bool is_backfill_command(std::string_view payload) try {
   ByteReader reader(payload);
   if (codec::internal::read_version(reader) < kFormatVersion4) {
     return false;
@@ -60,7 +60,10 @@ bool is_backfill_command(std::string_view payload) {
   const std::string_view message = reader.read_string();
   protozero::pbf_reader fields(message.data(), message.size());
   return fields.next() && fields.tag() == 1 &&
+         fields.wire_type() == protozero::pbf_wire_type::varint &&
          fields.get_uint64() == static_cast<uint64_t>(Operation::kBackfill);
+} catch (...) {
+  codec::internal::rethrow_decoding_error("a slot operation", sql_state::kDataCorrupted);
 }
 
 bool is_backfill_addressee(const Slot& slot, const Command& command, Lsn end_lsn) {
