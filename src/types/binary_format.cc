@@ -40,7 +40,8 @@ void append_array(std::string& output, const Array& array, Oid type) {
   }
 }
 
-Value read_array(ByteReader& reader, Oid element_type, const FormatOptions& options) {
+Value read_array(ByteReader& reader, Oid type, const FormatOptions& options) {
+  const Oid element_type = get_element_type(type);
   const auto dimension_count = reader.read_big_endian<uint32_t>();
   reader.read_big_endian<int32_t>();  // The has-nulls flag is redundant.
   if (const auto actual_type = reader.read_big_endian<Oid>(); actual_type != element_type) {
@@ -59,6 +60,9 @@ Value read_array(ByteReader& reader, Oid element_type, const FormatOptions& opti
   std::vector<Value> elements;
   for (size_t total_size = 0; elements.size() < element_count;) {
     const auto size = reader.read_big_endian<int32_t>();
+    if (size == kNullSize && is_vector_type(type)) {
+      throw Error(sql_state::kInvalidBinaryRepresentation, "a vector cannot have a null element");
+    }
     elements.push_back(
         size == kNullSize ? Value() : parse_binary(reader.read_bytes(size), element_type, options));
     continue_building_value(total_size += sizeof(Value) + elements.back().get_shared_size());
@@ -139,7 +143,7 @@ Value read_value(ByteReader& reader, Oid type, const FormatOptions& options) {
     default:
       // The binary format of a string is its text.
       return is_array_type(type)
-                 ? read_array(reader, get_element_type(type), options)
+                 ? read_array(reader, type, options)
                  : parse_text(reader.read_bytes(reader.get_remaining().size()), type, options);
   }
 }

@@ -63,6 +63,9 @@ TEST(FormatTest, RejectsInvalidBinary) {
   EXPECT_EQ(capture_sql_state([] { parse_binary("abc", kInt4); }), "08P01");
   EXPECT_EQ(capture_sql_state([] { parse_binary("abc", kInt2); }), "22P03");
   EXPECT_EQ(capture_sql_state([] { parse_binary("\xFF", kText); }), "22021");
+  std::string null_element;
+  append_binary(null_element, Value::from_array({Value()}, 0), kInt2Vector);
+  EXPECT_EQ(capture_sql_state([&] { parse_binary(null_element, kInt2Vector); }), "22P03");
 }
 
 TEST(TypeTest, FormatsModifiers) {
