@@ -67,3 +67,10 @@ With quotas of control groups (version 1), set by a script on running nodes at 1
 
 Four nodes and an unthrottled load on four cores, with 0, 24 and 80 busy loops on those cores, stayed in their first
 term for 40 s each. That was before throttled periods counted, which needs a quota.
+
+## A large record looked like a stall
+
+`ClusterTest.LargeRecordKeepsThePrimary` failed under ASan beside compilers: a record of 100 MiB took over a second to
+arrive, the standbys' logs did not grow meanwhile, and the primary resigned. The timeout now grows by 1 s for each 8 MiB
+of uncommitted WAL, which also delays a real resignation by that much. Reporting the bytes of a partly received frame
+would be exact, but would miss the time that the sender needs to read and checksum the record.

@@ -30,10 +30,15 @@ bool ResignationPolicy::is_impaired() const {
 
 ResignationPolicy::Impairment ResignationPolicy::get_impairment() const {
   const Duration timeout = election_timeout_ * 5 / 6;
-  return term_state_.lease_loss_duration >= timeout     ? Impairment::kLeaseLoss
-         : term_state_.commit_stall_duration >= timeout ? Impairment::kCommitStall
-         : term_state_.sample.cpu_load.is_starved       ? Impairment::kCpuStarvation
-                                                        : Impairment::kNone;
+  // A standby sees no progress until a whole record has arrived.
+  const Sample& sample = term_state_.sample;
+  const uint64_t pending_size = sample.insert_lsn - std::min(sample.commit_lsn, sample.insert_lsn);
+  const Duration stall_timeout =
+      timeout + 1ms * static_cast<int64_t>(pending_size / kMinBytesPerMillisecond);
+  return term_state_.lease_loss_duration >= timeout           ? Impairment::kLeaseLoss
+         : term_state_.commit_stall_duration >= stall_timeout ? Impairment::kCommitStall
+         : term_state_.sample.cpu_load.is_starved             ? Impairment::kCpuStarvation
+                                                              : Impairment::kNone;
 }
 
 std::string_view ResignationPolicy::get_resignation_cause(TimePoint now) const {

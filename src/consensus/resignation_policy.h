@@ -57,6 +57,7 @@ class ResignationPolicy {
 
  private:
   static constexpr Duration kReturnDelay = 60s;
+  static constexpr uint64_t kMinBytesPerMillisecond = 8 << 10;  // Of a WAL stream that works.
 
   struct TermState {
     Sample sample;
