@@ -77,9 +77,13 @@ answering keepalives.
 | Send an urgent byte | Not built. A second one makes the first a part of the stream. |
 | Send a message that changes nothing | **Chosen.** A closed socket answers data with a reset. |
 
-After 8 s without data and with at least 16 KiB unread, the monitor asks the task to send a `ParameterStatus`, which
+After 8 s without data and with at least 16 KiB of the receive buffer in use, the monitor asks the task to send a `ParameterStatus`, which
 the protocol allows at any time. The task does so at its next check of interrupts, because it owns the TLS state and
 knows where a message ends. A replication connection gets no probes.
+
+The first version counted unread bytes (`FIONREAD`), and its test failed once in CI. The kernel frees a segment only
+when all of it has been read. Of 125 stalled loaders behind a gateway, three had under 15,000 unread bytes that held
+130,000 bytes of the buffer: the window was closed, and no probe was sent. `SO_MEMINFO` reports that memory.
 
 ## Other faults
 

@@ -1,11 +1,12 @@
 #include "runtime/tcp_info.h"
 
-// glibc's <netinet/tcp.h> lacks these fields of tcp_info, and conflicts with this header.
+// glibc's <netinet/tcp.h> lacks these fields of tcp_info, and conflicts with <linux/tcp.h>.
+#include <linux/sock_diag.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
+#include <array>
 
 namespace walshift::runtime {
 namespace {
@@ -15,13 +16,21 @@ constexpr uint8_t kCloseState = 7;
 constexpr uint8_t kCloseWaitState = 8;
 
 // Well below the kernel's default receive buffer of 128 KiB.
-constexpr int kMinStalledInputSize = 16 << 10;
+constexpr uint32_t kMinStalledBufferSize = 16 << 10;
 
 tcp_info read_tcp_info(int socket_descriptor) {
   tcp_info info{};
   socklen_t size = sizeof(info);
   ::getsockopt(socket_descriptor, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
+}
+
+// A partly read segment keeps all of its memory, so few unread bytes can close the window.
+uint32_t read_receive_buffer_usage(int socket_descriptor) {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  ::getsockopt(socket_descriptor, SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_RMEM_ALLOC];
 }
 
 }  // namespace
@@ -46,9 +55,7 @@ bool is_tcp_peer_lost(int socket_descriptor, Duration timeout) {
 }
 
 bool is_tcp_input_stalled(int socket_descriptor, Duration timeout) {
-  int input_size = 0;
-  ::ioctl(socket_descriptor, FIONREAD, &input_size);
-  if (input_size < kMinStalledInputSize) {
+  if (read_receive_buffer_usage(socket_descriptor) < kMinStalledBufferSize) {
     return false;
   }
   const tcp_info info = read_tcp_info(socket_descriptor);
