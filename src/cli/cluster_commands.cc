@@ -276,7 +276,7 @@ void request_leadership(const NodeLayout& node, const std::string& target, Term 
   }
   if (!wait_until([&] { return fetch_node_status(node)["role"] == "primary"; },
                   node.get_qualified_name() + " to accept writes", deadline)) {
-    throw make_error("it was elected but does not accept writes");
+    throw make_error("it has not begun to accept writes");
   }
 }
 

@@ -172,6 +172,9 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
       fmt::print("\n{} will be the only voter, and the members that are down will be removed.\n",
                  configuration.node_name);
     }
+    if (!accepts_data_loss && !drops_members) {
+      fmt::print("\nIf a whole zone has survived, --confirm-zone-down may recover with no loss.\n");
+    }
     confirm_data_loss(*find_by_name(nodes, configuration.node_name), accepts_data_loss);
     Term highest_term = 0;
     for (const Json& member : nodes) {
@@ -202,6 +205,36 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
   }
   fmt::print("\n{} is forced. Start the members that are down only with empty data directories.\n",
              node.get_qualified_name());
+}
+
+void elect_survivor(const Path& data_directory, std::string_view node_name) {
+  const NodeLayout node = select_one_node(data_directory, node_name);
+  const std::string& name = node.configuration.node_name;
+  const std::string action = fmt::format("make {} the primary", name);
+  const Json nodes =
+      fetch_survivors(select_cluster_members(load_nodes(data_directory), {node}), action);
+  const Json& target = *find_by_name(nodes, name);
+  Json voters = Json::array({target});
+  std::ranges::copy_if(
+      nodes.begin(), nodes.end(), std::back_inserter(voters),
+      [](const Json& other) { return !is_non_voter(other) && !is_demoted(other); });
+  if (const Json& newest = get_newest_node(voters);
+      get_flush_position(newest) > get_flush_position(target)) {
+    throw Error(kObjectNotInPrerequisiteState, "cannot {}: {} has newer WAL", action,
+                newest["name"].get<std::string>())
+        .with_hint("Force that node instead.");
+  }
+  try {
+    request_leadership(node, "/survivor-election", target.value("term", Term{0}));
+  } catch (const Error& error) {
+    throw Error(error).with_hint(
+        "Every voter of the surviving zone must run, on a machine that has not rebooted since the "
+        "cluster last had a primary. Otherwise use --accept-data-loss.");
+  }
+  fmt::print(
+      "\n{} is the primary, and no commit or slot was lost. The absent voters are demoted: until\n"
+      "they or their replacements have caught up, new commits are stored only in this zone.\n",
+      node.get_qualified_name());
 }
 
 void force_election(const Path& data_directory, std::string_view cluster_name,

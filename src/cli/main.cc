@@ -49,6 +49,7 @@ struct Arguments {
   bool repeats = false;
   bool checks_health = false;
   bool accepts_data_loss = false;
+  bool confirms_zone_down = false;
   bool creates_cluster = false;
 };
 
@@ -252,8 +253,17 @@ void add_leadership_commands(CLI::App& cluster, Arguments& arguments) {
       ->required()
       ->type_name("[CLUSTER/]NAME");
   add_data_loss_flag(*force, arguments);
-  force->callback(
-      [&] { force_primary(arguments.path, arguments.node_name, arguments.accepts_data_loss); });
+  force
+      ->add_flag("--confirm-zone-down", arguments.confirms_zone_down,
+                 "Proceed if the running voters have every commit; the others must be down")
+      ->excludes("--accept-data-loss");
+  force->callback([&] {
+    if (arguments.confirms_zone_down) {
+      elect_survivor(arguments.path, arguments.node_name);
+    } else {
+      force_primary(arguments.path, arguments.node_name, arguments.accepts_data_loss);
+    }
+  });
 
   CLI::App* election =
       add_cluster_command(cluster, arguments, "force-election",

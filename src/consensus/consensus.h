@@ -148,6 +148,10 @@ class Consensus {
   // Throws 55000 if a primary works or this node does not reach an election quorum.
   void force_election(TimePoint now);
 
+  // Starts an election that the running voters can win alone, if nothing can commit without them.
+  // The winner demotes the others, which must be down. Throws 55000 if it cannot succeed.
+  void start_survivor_election(TimePoint now);
+
   // From now on, this node transfers leadership whenever it has it. It still stands for election,
   // because it may have the only log that can win.
   void decline_leadership() { declines_leadership_ = true; }
@@ -316,6 +320,7 @@ class Consensus {
   void mark_disk_outdated(std::string_view cause);
   bool is_rollback_evident(NodeId sender_id, const ProbeReply& reply) const;
   void set_recovery_target(Lsn primary_end_lsn);
+  bool has_trusted_disk() const { return witness_.is_complete && !is_removed_; }
   bool is_disk_verified() const;
   std::vector<Member> list_unconfirmed_members() const;
   void try_become_voter(TimePoint now);
@@ -342,6 +347,10 @@ class Consensus {
   void start_pre_vote(TimePoint now);
   void start_election(VoteKind kind, TimePoint now);
   void count_votes(TimePoint now);
+
+  // survivor_election.cc
+  void count_survivor_votes(const std::function<bool(const MemberState&)>& has_voted,
+                            TimePoint now);
 
   // primary.cc
   void process_message(MemberState& sender, const Acknowledgment& acknowledgment, TimePoint now);
@@ -436,6 +445,7 @@ class Consensus {
   bool was_elected_with_full_disk_ = false;  // And the disk has been full since.
   std::string_view election_cause_;
   std::optional<TimePoint> pre_vote_started_at_;
+  TimePoint survivor_election_deadline_ = kNever;
   Term deferred_term_ = 0;  // The latest term for which this node deferred to another candidate.
 
   TimePoint lease_expiry_ = kNever;

@@ -52,6 +52,9 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
   observe_term(state_.term + 1, now);
   state_.voted_for = configuration_.node_id;
   is_candidate_ = true;
+  if (kind == VoteKind::kSurvivorVote) {
+    survivor_election_deadline_ = now + get_stall_timeout();
+  }
   // Undoing a transfer could pass leadership back and forth.
   was_elected_with_full_disk_ = kind != VoteKind::kTransfer && environment_.is_disk_full();
   // A cold node can have the only log that wins. A transfer to it is deliberate, and stands.
@@ -74,7 +77,7 @@ void Consensus::count_votes(TimePoint now) {
   // always sends pre-votes, because a later record can make a rebooted peer wait for its log end.
   const bool is_excluded =
       membership_.has_non_voter(configuration_.node_id) && is_membership_committed();
-  if (is_excluded || !can_be_elected_ || !can_vote_for(environment_.get_insert_position())) {
+  if (is_excluded || !can_be_elected_) {
     return;
   }
   // Votes expire, so that a voter that loses its disk knows when they can no longer be counted.
@@ -96,11 +99,15 @@ void Consensus::count_votes(TimePoint now) {
       return has_pre_voted(peer) || (peer.is_recovering && state_.term > 0);
     });
   };
-  if (is_candidate_ && has_quorum(membership_, Quorum::kElection, has_voted)) {
+  const bool can_vote = can_vote_for(environment_.get_insert_position());
+  if (can_vote && is_candidate_ && has_quorum(membership_, Quorum::kElection, has_voted)) {
     become_primary(now);
-  } else if (pre_vote_started_at_ && has_quorum(membership_, Quorum::kElection, has_pre_voted) &&
+  } else if (can_vote && pre_vote_started_at_ &&
+             has_quorum(membership_, Quorum::kElection, has_pre_voted) &&
              (!needs_unanimity || is_unanimous())) {
     start_election(VoteKind::kVote, now);
+  } else {
+    count_survivor_votes(has_voted, now);
   }
 }
 
@@ -119,7 +126,9 @@ void Consensus::process_message(MemberState& sender, const VoteRequest& request,
   sender.reported_log_end = request.log_end;
   sender.pre_vote_received_at = request.kind == VoteKind::kPreVote ? now : kNever;
   const bool is_granted =
-      can_vote_for(request.log_end) && !is_in_conflicting_history(request.log_end) &&
+      (can_vote_for(request.log_end) ||
+       (request.kind == VoteKind::kSurvivorVote && has_trusted_disk())) &&
+      !is_in_conflicting_history(request.log_end) &&
       (request.kind == VoteKind::kPreVote ? decide_pre_vote(sender.id, request, now)
                                           : decide_vote(sender.id, request, now));
   send_message(sender.id, VoteReply{state_.term, request, is_granted});

@@ -41,6 +41,7 @@ void check_zone_of_new_voter(const Membership& membership, const Member& member)
 
 Membership make_next_version(Membership membership) {
   ++membership.version;
+  membership.needs_unanimity = false;
   return membership;
 }
 
@@ -101,9 +102,10 @@ bool Membership::has_non_voter(NodeId id) const {
 }
 
 bool Membership::is_joint() const {
-  return std::ranges::any_of(members, [](const Member& member) {
-    return member.is_in(VoterSet::kOld) != member.is_in(VoterSet::kNew) || member.previous_zone;
-  });
+  return needs_unanimity || std::ranges::any_of(members, [](const Member& member) {
+           return member.is_in(VoterSet::kOld) != member.is_in(VoterSet::kNew) ||
+                  member.previous_zone;
+         });
 }
 
 bool Membership::are_in_same_zone(NodeId id, NodeId other_id) const {
@@ -117,7 +119,8 @@ FormatVersion Membership::get_required_version() const {
     return !member.zone.empty() || member.priority != kDefaultPriority ||
            !is_defined(member.state, kFormatVersion1);
   };
-  return std::ranges::any_of(members, needs_version_4) ? kFormatVersion4 : kFormatVersion1;
+  return needs_unanimity || std::ranges::any_of(members, needs_version_4) ? kFormatVersion4
+                                                                          : kFormatVersion1;
 }
 
 Membership Membership::add_learner(Member member) const {
@@ -215,6 +218,18 @@ Membership Membership::restore_demoted_voters() const {
   for (Member& member : next.members) {
     if (member.state == kDemoting || member.state == kDemoted || member.state == kJoining) {
       member.state = kVoter;
+    }
+  }
+  return next;
+}
+
+Membership Membership::keep_surviving_voters(const std::function<bool(NodeId)>& is_survivor) const {
+  Membership next = make_next_version(*this);
+  next.needs_unanimity = true;
+  for (Member& member : next.members) {
+    member.previous_zone.reset();
+    if (member.has_vote()) {
+      member.state = is_survivor(member.id) ? VotingState::kVoter : VotingState::kDemoted;
     }
   }
   return next;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -80,11 +81,15 @@ struct Membership {
   NodeId highest_id = kNoNode;  // Of all past members too. An id is never reused.
   std::vector<NodeId> removed_ids;
   std::vector<Member> members;  // In ascending order of id.
+  // Replaces the joint step after a survivor election. Until every survivor has this record, one of
+  // them could elect a primary together with the demoted voters.
+  bool needs_unanimity = false;
 
   bool operator==(const Membership&) const = default;
   auto get_fields() {
     return std::tie(codec::version_1::kVarints, version, codec::version_1::kFixedWidth, highest_id,
-                    removed_ids, codec::version_1::kUncounted, members);
+                    removed_ids, codec::version_1::kUncounted, members, codec::kSinceVersion4,
+                    needs_unanimity);
   }
 
   // Returns nullptr if there is no such member.
@@ -118,6 +123,8 @@ struct Membership {
   Membership make_only_voter(NodeId id) const;
   // Without the joint step, so the same applies. Also ends a demotion or a promotion.
   Membership restore_demoted_voters() const;
+  // Demotes the voters that are not survivors, and ends a change.
+  Membership keep_surviving_voters(const std::function<bool(NodeId)>& is_survivor) const;
 };
 
 // Returns `text` in lower case, so that two spellings of one zone do not count as two zones. Throws

@@ -9,7 +9,7 @@ namespace {
 constexpr int kMinVoterCount = 3;
 
 // Returns whether the demoted voters decide if a commit needs two zones (I10). The quorums consider
-// only the voters, so no change may lead there.
+// only the voters.
 bool do_demoted_voters_affect_zones(const Membership& membership) {
   std::vector<std::string_view> zones;
   for (const Member& member : membership.members) {
@@ -19,6 +19,11 @@ bool do_demoted_voters_affect_zones(const Membership& membership) {
     }
   }
   return spans_zones(zones) != spans_zones(membership);
+}
+
+// Only a survivor election may do that.
+bool does_change_weaken_zones(const Membership& membership, const Membership& next) {
+  return do_demoted_voters_affect_zones(next) && !do_demoted_voters_affect_zones(membership);
 }
 
 }  // namespace
@@ -51,7 +56,7 @@ bool MembershipPolicy::is_available(const Membership& next) const {
 }
 
 void MembershipPolicy::check_change(const Membership& next, std::string_view action) const {
-  if (do_demoted_voters_affect_zones(next)) {
+  if (does_change_weaken_zones(membership, next)) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "cannot {}: {}", action,
                 spans_zones(next) ? "a demoted member has no zone"
                                   : "the voters of the second of two zones would all be demoted")
@@ -80,8 +85,8 @@ std::optional<Membership> MembershipPolicy::find_promotion() const {
     }
     // A voter without a zone would end the rule of two zones, which only an operator may do (I10).
     if (Membership next = membership.begin_promotion(member.id);
-        (spans_zones(next) || !spans_zones(membership)) && !do_demoted_voters_affect_zones(next) &&
-        is_available(next)) {
+        (spans_zones(next) || !spans_zones(membership)) &&
+        !does_change_weaken_zones(membership, next) && is_available(next)) {
       return next;
     }
   }
@@ -105,7 +110,7 @@ std::optional<Membership> MembershipPolicy::find_demotion() const {
       return other.has_vote() && other.zone == member.zone;
     });
     if (Membership next = membership.begin_demotion(member.id);
-        zone_size >= best_zone_size && !do_demoted_voters_affect_zones(next) &&
+        zone_size >= best_zone_size && !does_change_weaken_zones(membership, next) &&
         is_available(next)) {
       best = std::move(next);
       best_zone_size = zone_size;

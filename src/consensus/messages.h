@@ -51,10 +51,13 @@ struct ProbeReply {
 enum class VoteKind : uint8_t {
   kPreVote,  // Changes no state of the voter.
   kVote,
-  kTransfer,  // The previous primary has resigned, so its lease does not prevent the vote.
+  kTransfer,      // The previous primary has resigned, so its lease does not prevent the vote.
+  kSurvivorVote,  // A restarted voter grants it without having heard from an election quorum.
 };
 
-constexpr bool is_defined(VoteKind kind, FormatVersion) { return kind <= VoteKind::kTransfer; }
+constexpr bool is_defined(VoteKind kind, FormatVersion version) {
+  return kind <= (version < kFormatVersion4 ? VoteKind::kTransfer : VoteKind::kSurvivorVote);
+}
 
 struct VoteRequest {
   Term term = 0;

@@ -33,6 +33,7 @@ void Consensus::become_primary(TimePoint now) {
 void Consensus::step_down(TimePoint now) {
   is_candidate_ = false;
   pre_vote_started_at_.reset();
+  survivor_election_deadline_ = kNever;
   if (!is_primary()) {
     return;
   }

@@ -35,6 +35,8 @@ size_t count_quorum_prefix(Quorum quorum, std::span<const std::string_view> zone
         return can_elect(prefix, suffix);
       case Quorum::kRecovery:
         return !can_elect(suffix, prefix);
+      case Quorum::kBlocking:
+        return !can_commit(suffix);
       case Quorum::kUnanimous:
         return false;
     }

@@ -15,6 +15,7 @@ enum class Quorum {
   kCommit,    // Has count_commit_voters, in two zones if the voters span zones. Also for the lease.
   kElection,  // Is a commit quorum, and the other voters are not.
   kRecovery,  // The other voters are no election quorum.
+  kBlocking,  // The other voters are no commit quorum.
   kUnanimous,
 };
 
@@ -36,6 +37,9 @@ size_t count_quorum_prefix(Quorum quorum, std::span<const std::string_view> zone
 // Returns the highest value that `get_value(id)` reaches for a quorum of each set of voters.
 template <typename Function>
 auto find_quorum_value(const Membership& membership, Quorum quorum, Function get_value) {
+  if (membership.needs_unanimity) [[unlikely]] {
+    quorum = Quorum::kUnanimous;
+  }
   using Voter = std::pair<decltype(get_value(kNoNode)), std::string_view>;
   const auto evaluate_set = [&](VoterSet set) {
     absl::InlinedVector<Voter, kMaxMemberCount> voters;

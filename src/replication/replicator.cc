@@ -831,6 +831,13 @@ void Replicator::force_election() {
   });
 }
 
+void Replicator::start_survivor_election() {
+  implementation_->run_on_loop([this] {
+    implementation_->consensus_.start_survivor_election(get_monotonic_time());
+    implementation_->publish_changes();
+  });
+}
+
 void Replicator::send_backup(std::function<void(std::string_view frame)> write_frame,
                              std::function<void(const Path& export_directory)> edit_export) {
   Implementation& state = *implementation_;

@@ -72,6 +72,9 @@ class Replicator {
   // Throws 55000 if a primary works or this node does not reach an election quorum.
   void force_election();
 
+  // As Consensus::start_survivor_election. Blocks the calling task, but not until the result.
+  void start_survivor_election();
+
   // Call it when the result of Options::prepare_transfer has become true. Does not block.
   void continue_transfer();
 

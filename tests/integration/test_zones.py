@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from harness.system import run_command, wait_until
+from tests.integration.slot_support import create_slot
 
 ZONES = ["a", "a", "b", "c"]
 
@@ -70,6 +71,38 @@ def test_one_zone_acknowledges_no_commit_and_status_says_why(start_cluster):
                                       for problem in get_summary(cluster)["problems"]], "one_zone")
     third.start()
     cluster.get_primary().execute("INSERT INTO items VALUES (2)")
+
+
+def test_confirmed_loss_of_one_of_two_zones_keeps_commits_and_slots(start_cluster):
+    cluster = start_cluster(zones=["a", "a", "b", "b"])
+    lost_nodes, survivors = cluster.nodes[:2], cluster.nodes[2:]
+    primary = cluster.get_primary()
+    primary.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    create_slot(primary, "orders")
+    primary.execute("INSERT INTO items VALUES (1)")
+
+    def force_primary(node):
+        return cluster.run_command("force-primary", "--to", node.name, "--confirm-zone-down",
+                                   check=False)
+
+    assert f"{primary.name} is the primary" in force_primary(survivors[0]).stderr
+    destroy_nodes(cluster, lost_nodes)
+    survivors[1].stop()
+    assert "absent voters may have commits" in force_primary(survivors[0]).stderr
+    survivors[1].start()
+    wait_until(lambda: survivors[1].get_status()["members"], "the restarted survivor")
+    assert any(force_primary(node).returncode == 0 for node in survivors)
+
+    primary = cluster.get_primary()
+    primary.execute("INSERT INTO items VALUES (2)")
+    assert primary.execute(
+        "SELECT data FROM pg_logical_slot_peek_changes('orders', NULL, NULL)"
+        " WHERE data LIKE 'table%'") == [
+            (f"table public.items: INSERT: id[integer]:{row_id}",) for row_id in (1, 2)]
+    for node in lost_nodes:
+        node.start()
+    wait_until(lambda: primary.execute("SELECT DISTINCT state FROM walshift_members")
+               == [("voter",)], "the restoration of the lost zone")
 
 
 def test_running_cluster_gets_zones_under_load_and_then_survives_one(cluster):

@@ -230,6 +230,10 @@ HttpResponse HttpServer::run_command(const HttpRequest& request) {
     node_.get_replicator().force_election();
     return {200, "forced"};
   }
+  if (request.target == "/survivor-election") {
+    node_.get_replicator().start_survivor_election();
+    return {200, "started"};
+  }
   return {404, "no such endpoint"};
 }
 

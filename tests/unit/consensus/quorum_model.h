@@ -25,6 +25,9 @@ inline bool can_commit(const Membership& membership, VoterSet set, const NodePre
   const auto has_two_zones = [](const auto& zones) {
     return !zones.empty() && *zones.begin() != *zones.rbegin();
   };
+  if (membership.needs_unanimity) {
+    return included_zones.size() == all_zones.size();
+  }
   return 2 * included_zones.size() >= all_zones.size() &&
          included_zones.size() >= std::min<size_t>(2, all_zones.size()) &&
          (all_zones.contains("") || !has_two_zones(all_zones) || has_two_zones(included_zones));

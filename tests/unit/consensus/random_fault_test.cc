@@ -16,6 +16,7 @@ struct FaultMix {
   bool has_zones = false;
   bool demotes_early = false;
   bool changes_roles = false;
+  bool elects_survivors = false;
 };
 
 // The parameters are the initial number of members and the seed.
@@ -251,6 +252,24 @@ class RandomFaultTest : public testing::TestWithParam<std::tuple<NodeId, int>> {
     }
   }
 
+  // Always at node 1, because the operator must not confirm two sides. The others keep running.
+  static void try_survivor_election(SimulatedCluster& cluster, std::mt19937& random) {
+    const Member* member = cluster.get_committed_membership().find_member(1);
+    if (member == nullptr || !cluster.get_node(1).consensus) {
+      return;
+    }
+    const std::vector<NodeId> ids = cluster.list_zone_members(member->zone);
+    cluster.blocked_links.clear();
+    cluster.isolate_nodes(ids);
+    cluster.run_for(3s);
+    try {
+      cluster.get_node(1).consensus->start_survivor_election(cluster.get_time());
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_state(), sql_state::kObjectNotInPrerequisiteState);
+    }
+    cluster.run_for(1ms * (1 << (random() % 10)));
+  }
+
   static void inject_fault(SimulatedCluster& cluster, std::mt19937& random) {
     const auto pick_node = [&] { return pick_member(cluster, random); };
     const NodeId primary_id = cluster.find_primary();
@@ -349,6 +368,13 @@ TEST_P(RandomFaultTest, KeepsCommitsAndRecoversDuringChangesOfVotesAndPriorities
               .changes_roles = true});
 }
 
+TEST_P(RandomFaultTest, KeepsCommitsAndRecoversAfterSurvivorElections) {
+  run_faults({.changes_membership = std::get<1>(GetParam()) % 2 == 0,
+              .has_disk_faults = true,
+              .has_zones = true,
+              .elects_survivors = true});
+}
+
 TEST_P(RandomFaultTest, ForcedElectionsEraseNoKnownCommit) {
   run_faults({.has_disk_faults = true, .forces_elections = true});
 }
@@ -359,6 +385,7 @@ void RandomFaultTest::run_faults(FaultMix mix) {
   SimulatedCluster cluster(get_initial_count(), seed, mix.has_zones ? pick_layout(random) : "",
                            mix.demotes_early ? 200ms : Configuration().demotion_timeout);
   cluster.allows_history_loss = mix.forces_elections;
+  cluster.allows_demoted_zones = mix.elects_survivors;
   std::map<NodeId, SimulatedDisk> copies;
   for (int fault_index = 0; fault_index < 60; ++fault_index) {
     // Half of the intervals end at a change of primary or membership, to aim faults at them.
@@ -377,6 +404,9 @@ void RandomFaultTest::run_faults(FaultMix mix) {
     cluster.run_for(1ms * static_cast<int>(mix.changes_membership ? random() % 20 : 0));
     if (mix.forces_elections && random() % 8 == 0) {
       try_force_election(cluster, pick_member(cluster, random));
+    }
+    if (mix.elects_survivors && random() % 8 == 0) {
+      try_survivor_election(cluster, random);
     }
     if (mix.degrades_primary && random() % 8 == 0) {
       degrade_primary(cluster, random);
@@ -399,6 +429,15 @@ void RandomFaultTest::run_faults(FaultMix mix) {
     if (const Membership membership = cluster.get_node(id).get_logged_membership();
         membership.version >= cluster.get_committed_membership().version &&
         std::ranges::count(membership.members, VotingState::kDemoting, &Member::state) > 0 &&
+        !can_recover(cluster, membership)) {
+      return cluster.run_for(3s);
+    }
+  }
+  // So does a survivor that loses its disk between its vote and the new membership's commit.
+  for (NodeId id = 1; id <= cluster.get_node_count(); ++id) {
+    if (const Membership membership = cluster.get_node(id).get_logged_membership();
+        membership.needs_unanimity &&
+        membership.version >= cluster.get_committed_membership().version &&
         !can_recover(cluster, membership)) {
       return cluster.run_for(3s);
     }

@@ -166,8 +166,9 @@ void SimulatedCluster::check_zones_of_commit(const Node& primary) const {
   std::set<std::string_view> voter_zones;
   std::set<std::string_view> synced_zones;
   for (const Member& member : membership.members) {
-    if (!member.is_in(VoterSet::kNew) && member.state != VotingState::kDemoting &&
-        member.state != VotingState::kDemoted) {
+    const bool is_demoted =
+        member.state == VotingState::kDemoting || member.state == VotingState::kDemoted;
+    if (!member.is_in(VoterSet::kNew) && (!is_demoted || allows_demoted_zones)) {
       continue;
     }
     voter_zones.insert(member.zone);

@@ -171,6 +171,8 @@ class SimulatedCluster {
   unsigned max_delay_ms = 1;
   // For forced elections: commits can be lost, but no node may erase those that it knows of.
   bool allows_history_loss = false;
+  // For survivor elections: the zones of demoted voters do not count for I10.
+  bool allows_demoted_zones = false;
 
  private:
   struct Delivery {
