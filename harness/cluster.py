@@ -272,8 +272,9 @@ class FleetCluster(Cluster):
     """A running cluster on several machines. Only the nodes on `host`, this one, have a pid."""
 
     def __init__(self, binary: Path, directory: Path, host: str | None = None) -> None:
-        super().__init__(binary.resolve(), directory.resolve(),
-                         int((directory / "cluster1/base_port").read_text()))
+        port_path = min(directory.glob("cluster*/base_port"),
+                        default=directory / "cluster1/base_port")
+        super().__init__(binary.resolve(), directory.resolve(), int(port_path.read_text()))
         self._host = host
         self.nodes = [Node(self, entry) for entry in self.get_status().values()]
         if host is not None and not self.get_running_nodes():

@@ -35,10 +35,10 @@ def write_recording(recording: Recording, output_directory: Path) -> None:
         default=lambda path: path.name))
 
 
-def read_recordings(parent_directory: Path) -> Recording:
+def read_recordings(parent_directory: Path, pattern: str = "recording.json") -> Recording:
     """Merges the recordings at any depth below `parent_directory`."""
     merged = Recording()
-    for path in parent_directory.rglob("recording.json"):
+    for path in parent_directory.rglob(pattern):
         document = json.loads(path.read_text())
         merged.attempts = np.append(merged.attempts, np.load(path.with_name("attempts.npy")))
         for fields in document["streams"]:
