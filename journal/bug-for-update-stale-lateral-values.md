@@ -27,3 +27,5 @@
   three (`test_recheck_keeps_the_row_of_a_union_that_postgres_does_not_flatten`). In one run, 118 rechecks of
   unions all gave the rows of PostgreSQL 18. A volatile union is still scanned whatever its types: in an attempt
   without that exception, a lateral subquery over it kept a row that failed its condition.
+
+[One rule for lock rechecks](lock-recheck.md) has since replaced this fix and its tests.

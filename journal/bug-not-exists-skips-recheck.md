@@ -14,3 +14,5 @@ rechecked a `NOT EXISTS` nested in it. A correlated `IN` with a sort, `DISTINCT`
 
 **Test.** `test_recheck_of_a_subquery_matches_postgres` and `test_in_is_rechecked_as_in_postgres_18` in
 `tests/integration/test_isolation.py`.
+
+[One rule for lock rechecks](lock-recheck.md) has since replaced this fix and its tests.

@@ -13,4 +13,4 @@
   now lives only for running READ COMMITTED statements that lock rows. A foreign key check, and FOR KEY SHARE
   under REPEATABLE READ, still accept a parent that was inserted again, and lock that one.
 - **Test.** `test_new_row_with_the_key_of_an_old_one_is_another_row` and
-  `test_recheck_of_a_subquery_matches_postgres` in `tests/integration/test_isolation.py`.
+  `test_recheck_of_a_subquery_matches_postgres_or_fails` in `tests/integration/test_isolation.py`.

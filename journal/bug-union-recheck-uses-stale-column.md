@@ -17,3 +17,5 @@ Test: `test_recheck_of_a_union_follows_an_outer_join` in `tests/integration/test
 An independent tester of the fix (a model) compared 98 rechecks with PostgreSQL 18: 37 newly match, and none regressed.
 One older difference is open, with no fix tried: `k IN (SELECT k UNION ALL SELECT 0::int8) FOR UPDATE` returns the
 changed rows, which PostgreSQL and 0.2.0 omit.
+
+[One rule for lock rechecks](lock-recheck.md) has since replaced this fix and its tests.

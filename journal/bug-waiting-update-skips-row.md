@@ -6,4 +6,4 @@
 - **Cause.** These tests counted as semi-joins, whose recheck demands the same row of the subquery. PostgreSQL
   does not run them as joins.
 - **Fix.** A one-column VALUES list, and an EXISTS whose FROM list reads the outer row, are evaluated again.
-- **Test.** `test_recheck_of_a_subquery_matches_postgres` in `tests/integration/test_isolation.py`.
+- **Test.** `test_recheck_of_a_subquery_matches_postgres_or_fails` in `tests/integration/test_isolation.py`.

@@ -284,6 +284,16 @@ SUBQUERY_SETUP = SETUP + """;
     DROP TABLE IF EXISTS tiers;
     CREATE TABLE tiers (low int PRIMARY KEY, high int, label text);
     INSERT INTO tiers VALUES (10, 11, 'a'), (12, 13, 'a'), (20, 21, 'b')"""
+SERIALIZATION_FAILURE = "40001"
+
+
+def compare_rechecks(runners, statements):
+    """Each statement must match PostgreSQL, or else get 40001 for a changed amount."""
+    for amount, statement in product((10, 11, 12), statements):
+        steps = [f"a: UPDATE t SET amount = {amount} WHERE id = 1", f"b: {statement}", "a: COMMIT"]
+        actual, expected = (runner.run_schedule("READ COMMITTED", steps, setup=SUBQUERY_SETUP)
+                            for runner in runners)
+        assert actual == expected or (amount != 10 and actual[0][1][1] == SERIALIZATION_FAILURE)
 
 
 @pytest.mark.parametrize("condition", [
@@ -324,13 +334,9 @@ SUBQUERY_SETUP = SETUP + """;
     "20 IN (SELECT low + amount FROM tiers)",
     "amount IN (SELECT low FROM tiers UNION ALL SELECT 11)",
 ])
-def test_recheck_of_a_subquery_matches_postgres(runners, condition):
-    compare_schedules(runners, "READ COMMITTED", [
-        [f"a: UPDATE t SET amount = {amount} WHERE id = 1", f"b: {statement}", "a: COMMIT"]
-        for amount in (10, 11, 12)
-        for statement in [f"UPDATE t SET code = -code WHERE {condition}",
-                          f"SELECT * FROM t WHERE {condition} ORDER BY code FOR UPDATE"]
-    ], setup=SUBQUERY_SETUP)
+def test_recheck_of_a_subquery_matches_postgres_or_fails(runners, condition):
+    compare_rechecks(runners, [f"UPDATE t SET code = -code WHERE {condition}",
+                               f"SELECT * FROM t WHERE {condition} ORDER BY code FOR UPDATE"])
 
 
 @pytest.mark.parametrize("join", [
@@ -365,12 +371,9 @@ def test_recheck_of_a_subquery_matches_postgres(runners, condition):
         "LATERAL (SELECT amount, random() < 2 UNION ALL SELECT 0, false)"]),
     "LEFT JOIN (SELECT 1 UNION ALL SELECT 2) s (value) ON amount = 11",
 ])
-def test_recheck_of_a_lateral_subquery_matches_postgres(runners, join):
-    compare_schedules(runners, "READ COMMITTED", [
-        [f"a: UPDATE t SET amount = {amount} WHERE id = 1",
-         f"b: SELECT * FROM t {join} ORDER BY {key} FOR UPDATE OF t", "a: COMMIT"]
-        for amount in (10, 11, 12) for key in ("id", "-id")
-    ], setup=SUBQUERY_SETUP)
+def test_recheck_of_a_lateral_subquery_matches_postgres_or_fails(runners, join):
+    compare_rechecks(runners, [f"SELECT * FROM t {join} ORDER BY {key} FOR UPDATE OF t"
+                               for key in ("id", "-id")])
 
 
 @pytest.mark.parametrize("source", [
@@ -379,12 +382,11 @@ def test_recheck_of_a_lateral_subquery_matches_postgres(runners, join):
 @pytest.mark.parametrize("statement", [
     "SELECT id FROM t, {} s (n) WHERE n = amount FOR UPDATE OF t",
     "DELETE FROM t USING {} s (n) WHERE n = amount RETURNING id"])
-def test_recheck_finds_another_row_of_a_union(runners, source, statement):
-    """PostgreSQL does too, except in a plan that looks the locked row up in an index."""
+def test_recheck_that_needs_another_row_of_a_union_fails(runners, source, statement):
     results, _ = runners[0].run_schedule("READ COMMITTED", [
         "b: CREATE VIEW amounts (n) AS SELECT 10 UNION ALL SELECT 11", f"a: {INCREMENT}",
         f"b: {statement.format(source)}", "a: COMMIT", "b: ROLLBACK"])
-    assert results[2][1][1] == [(1,)]
+    assert results[2][1] == SERIALIZATION_FAILURE
 
 
 @pytest.mark.parametrize("condition", [
@@ -399,34 +401,34 @@ def test_outer_condition_limits_the_locks_of_a_subquery(runners, condition):
 @pytest.mark.parametrize("joins", [
     "t CROSS JOIN {} LEFT JOIN tiers ON low = amount", "{}, tiers RIGHT JOIN t ON low = amount",
     "t LEFT JOIN tiers ON low = amount, {}"])
-def test_recheck_of_a_union_follows_an_outer_join(runners, joins):
+def test_recheck_of_a_union_after_an_outer_join_fails(runners, joins):
     union = "(SELECT low FROM tiers UNION ALL SELECT high FROM tiers) s (n)"
     query = f"SELECT n FROM {joins.format(union)} WHERE id = 1 AND n = coalesce(low, 11)"
     results, _ = runners[0].run_schedule("READ COMMITTED", [
         f"a: {INCREMENT}", f"b: {query} FOR UPDATE OF t", "a: COMMIT"], setup=SUBQUERY_SETUP)
-    assert results[1][1][1] == [(11,)]
+    assert results[1][1] == SERIALIZATION_FAILURE
 
 
 @pytest.mark.parametrize("operands", [
     "UNION ALL SELECT 11::int8", "UNION ALL SELECT 11 UNION ALL SELECT 0::int2 UNION ALL SELECT 1",
     "UNION ALL (SELECT 11 UNION ALL SELECT 0::int2)", "UNION SELECT 0 UNION ALL SELECT 11"])
-def test_recheck_keeps_the_row_of_a_union_that_postgres_does_not_flatten(runners, operands):
+def test_recheck_of_a_union_of_differing_types_matches_postgres_or_fails(runners, operands):
     union = f"(SELECT low FROM tiers {operands})"
-    compare_schedules(runners, "READ COMMITTED", [
-        [f"a: {INCREMENT}", f"b: SELECT * FROM t {clause} ORDER BY id FOR UPDATE OF t", "a: COMMIT"]
-        for clause in (f"LEFT JOIN {union} s ON low = amount", f"WHERE amount IN {union}")
-    ], setup=SUBQUERY_SETUP)
+    compare_rechecks(runners, [
+        f"SELECT * FROM t {clause} ORDER BY id FOR UPDATE OF t"
+        for clause in (f"LEFT JOIN {union} s ON low = amount", f"WHERE amount IN {union}")])
 
 
-@pytest.mark.parametrize("condition", ["amount <> value", "amount > 0"])
-def test_rechecks_do_not_each_scan_a_union(runners, condition):
+@pytest.mark.parametrize("condition, expected", [
+    ("amount <> value", SERIALIZATION_FAILURE), ("amount > 0", ("UPDATE 0", None))])
+def test_rechecks_do_not_each_scan_a_union(runners, condition, expected):
     """A scan for each row would read 900 million rows, and exceed the step's timeout."""
     update = ("UPDATE t SET amount = value FROM (SELECT generate_series(1, 30000), 0 UNION ALL"
               f" SELECT 0, 0) s (key, value) WHERE key = id AND {condition}")
     results, _ = runners[0].run_schedule(
         "READ COMMITTED", [f"a: {update}", f"b: {update}", "a: COMMIT"], final_read="SELECT",
         setup=SETUP + "; INSERT INTO t SELECT n, n, n FROM generate_series(3, 30000) n")
-    assert results[1][1] == ("UPDATE 0", None)
+    assert results[1][1] == expected
 
 
 def test_recheck_keeps_each_row_of_a_union_that_still_matches(runners):
@@ -437,16 +439,14 @@ def test_recheck_keeps_each_row_of_a_union_that_still_matches(runners):
     assert results[1][1] == results[3][1]
 
 
-@pytest.mark.parametrize("subquery, row_count", [
-    ("VALUES (10), (11)", 1),
-    ("SELECT n FROM generate_series(10, 11) n WHERE n > id ORDER BY n", 0),
-    ("SELECT DISTINCT amount WHERE id = 1", 0),
-])
-def test_in_is_rechecked_as_in_postgres_18(runners, subquery, row_count):
-    """Earlier versions run a VALUES list as a join, and no correlated subquery."""
+@pytest.mark.parametrize("subquery", [
+    "VALUES (10), (11)", "SELECT n FROM generate_series(10, 11) n WHERE n > id ORDER BY n",
+    "SELECT DISTINCT amount WHERE id = 1"])
+def test_recheck_on_which_postgres_versions_differ_fails(runners, subquery):
+    """Versions before 18 run a VALUES list as a join, and no correlated subquery."""
     steps = [f"a: {INCREMENT}", f"b: DELETE FROM t WHERE amount IN ({subquery})", "a: COMMIT"]
     results, _ = runners[0].run_schedule("READ COMMITTED", steps)
-    assert results[1][1] == (f"DELETE {row_count}", None)
+    assert results[1][1] == SERIALIZATION_FAILURE
 
 
 FILLER = "CREATE TABLE filler AS SELECT repeat('x', 1000) FROM generate_series(1, 10000)"

@@ -1,7 +1,7 @@
 """Open differences from PostgreSQL in locks, errors and results."""
 
 import pytest
-from test_link_failures import get_old_binary, wait_for_lock_wait
+from test_link_failures import get_old_binary
 
 from tests.conftest import run_cluster
 from tests.integration.slot_support import SUCCESS, capture_sql_state
@@ -74,19 +74,6 @@ def test_subscriber_can_copy_with_the_row_filter(node, row_filter, known_failure
         condition = node.fetch_value("SELECT pg_get_expr(prqual, prrelid) FROM pg_publication_rel")
         sql_state = capture_sql_state(node, f"SELECT FROM public.items WHERE {condition}")
     check_result(sql_state, SUCCESS, known_failure)
-
-
-@mark_open_bug("for-update-stale-lateral-values")
-def test_lock_wait_rechecks_a_union_with_a_volatile_source(node, connect):
-    node.execute("CREATE TABLE orders AS SELECT 'open' AS state")
-    writer, reader = connect(node), connect(node)
-    with writer.transaction():
-        writer.execute("UPDATE orders SET state = 'closed'")
-        reader.pgconn.send_query(
-            b"SELECT FROM orders o, (SELECT 'open' AS state UNION ALL SELECT 'closed'"
-            b" UNION ALL SELECT 'held' FROM random()) s WHERE s.state = o.state FOR UPDATE OF o")
-        wait_for_lock_wait(node)
-    check_result(reader.pgconn.get_result().command_status, b"SELECT 1", known_failure=b"SELECT 0")
 
 
 @mark_open_bug("valid-queries-fail")

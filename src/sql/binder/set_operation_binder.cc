@@ -36,12 +36,8 @@ void combine_operands(const Node& node, std::shared_ptr<Query> left, std::shared
   check_operand_widths(*left, *right, operation);
   left = isolate_outputs(std::move(left), scope);
   right = isolate_outputs(std::move(right), scope);
-  bool converts_operands = false;
   for (size_t index = 0; index < left->visible_count; ++index) {
     const std::array operands{&left->outputs[index].expression, &right->outputs[index].expression};
-    converts_operands |= operands[0]->type.oid != operands[1]->type.oid &&
-                         operands[0]->type.oid != types::kUnknown &&
-                         operands[1]->type.oid != types::kUnknown;
     query.outputs.push_back(
         {make_common_column(operands, operation, scope), left->outputs[index].name});
     if (operation != "UNION" || !node["all"].get_boolean()) {
@@ -56,8 +52,7 @@ void combine_operands(const Node& node, std::shared_ptr<Query> left, std::shared
                         .set_operator = operation == "UNION"    ? SetOperator::kUnion
                                         : operation == "EXCEPT" ? SetOperator::kExcept
                                                                 : SetOperator::kIntersect,
-                        .keeps_duplicates = node["all"].get_boolean(),
-                        .converts_operands = converts_operands};
+                        .keeps_duplicates = node["all"].get_boolean()};
 }
 
 // Returns whether the set operation `outer` only adds an operand to `inner`, its left operand.
@@ -81,7 +76,6 @@ std::shared_ptr<Query> bind_left_operand(const Node& node, Scope& scope) {
                      scope);
     if (!std::exchange(is_first, false) && extends_union(*combined, *left)) {
       left->from->right_queries.push_back(combined->from->right_queries[0]);
-      left->from->converts_operands |= combined->from->converts_operands;
     } else {
       scope.count_join();
       left = combined;

@@ -92,8 +92,7 @@ struct FromItem {
   // kSetOperation: same output types as `query`. Only kUnion can have several.
   std::vector<std::shared_ptr<const Query>> right_queries;
   SetOperator set_operator = SetOperator::kUnion;
-  bool keeps_duplicates = false;   // kSetOperation: ALL
-  bool converts_operands = false;  // kSetOperation: as written, they differ in a column's type.
+  bool keeps_duplicates = false;              // kSetOperation: ALL
   const CommonTable* common_table = nullptr;  // kCommonTable, kWorkingTable
   // kJoin: left and right. For kInner and kLeft, the right side may read the left's variables.
   std::vector<FromItem> children;

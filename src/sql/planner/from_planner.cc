@@ -118,7 +118,6 @@ Candidate plan_source(const FromItem& item, const Conjuncts& conjuncts, const Go
       return plan_barrier(item, conjuncts, goal, planner);
     default: {
       Candidate plan = plan_computed_rows(item, conjuncts, planner);
-      planner.mark_presence(plan, item);
       add_conditions(plan, conjuncts, planner.collect_live_variables(item), goal, planner);
       return plan;
     }

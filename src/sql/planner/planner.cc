@@ -2,7 +2,6 @@
 
 #include "common/bytes.h"
 #include "runtime/task.h"
-#include "sql/binder/expression_builder.h"
 #include "sql/binder/statement_body.h"
 #include "sql/executor/relational.h"
 #include "sql/executor/sources.h"
@@ -11,7 +10,6 @@
 #include "sql/planner/lock_planner.h"
 #include "sql/planner/membership.h"
 #include "sql/planner/query_planner.h"
-#include "sql/planner/semi_joins.h"
 
 namespace walshift::sql {
 namespace {
@@ -164,24 +162,6 @@ std::optional<VariableIndex> Planner::get_row_key_variable(const FromItem& item)
   return entry->second;
 }
 
-std::optional<VariableIndex> Planner::get_presence_variable(const FromItem& item) {
-  if (usage_.row_locked_tables.empty()) {
-    return std::nullopt;
-  }
-  const auto [entry, is_new] = presence_variables_.try_emplace(&item);
-  if (is_new && is_recomputed_item(item)) {
-    entry->second = allocate_variables(1).first;
-  }
-  return entry->second;
-}
-
-void Planner::mark_presence(Candidate& plan, const FromItem& item) {
-  static const Expression kTrue = make_boolean(true);
-  if (const auto variable = get_presence_variable(item)) {
-    plan.set_root(Project{std::move(plan.root), {&kTrue}, {*variable}});
-  }
-}
-
 void Planner::add_stored_scan(Candidate& plan, const FromItem& item) {
   if (stored_scans_.items.contains(&item)) {
     plan.set_root(
@@ -195,12 +175,6 @@ VariableSet Planner::collect_live_variables(const FromItem& item) {
                  [&](VariableIndex variable) { return !usage_.read_variables.contains(variable); });
   if (const auto row_key_variable = get_row_key_variable(item)) {
     variables.insert(*row_key_variable);
-  }
-  if (const auto presence_variable = get_presence_variable(item)) {
-    variables.insert(*presence_variable);
-    if (item.query && item.query->from) {
-      variables.merge(collect_live_variables(*item.query->from));
-    }
   }
   for (const FromItem& child : item.children) {
     variables.merge(collect_live_variables(child));
@@ -228,13 +202,6 @@ Candidate Planner::plan_item(const FromItem& item, const Conjuncts& conjuncts, c
   }
   Candidate plan = plan_new_item(item, conjuncts, goal, *this);
   item_plans_.emplace(std::move(request), plan);
-  return plan;
-}
-
-Candidate Planner::plan_unshared_item(const FromItem& item, const Conjuncts& conjuncts) {
-  auto shared_plans = std::exchange(item_plans_, {});
-  Candidate plan = plan_item(item, conjuncts);
-  item_plans_ = std::move(shared_plans);
   return plan;
 }
 

@@ -31,14 +31,9 @@ class Planner {
   VariableRange allocate_variables(size_t count);
   // Returns nullopt unless `item` is a table whose rows are locked.
   std::optional<VariableIndex> get_row_key_variable(const FromItem& item);
-  // See LockRows::presence_variables.
-  std::optional<VariableIndex> get_presence_variable(const FromItem& item);
   // Returns the variables that `item` sets and something reads.
   VariableSet collect_live_variables(const FromItem& item);
 
-  // Makes `plan`, which produces the rows of `item`, set the item's presence variable if it has
-  // one.
-  void mark_presence(Candidate& plan, const FromItem& item);
   // Stores the rows of `plan` if `item` is one of the StoredScans.
   void add_stored_scan(Candidate& plan, const FromItem& item);
 
@@ -63,9 +58,6 @@ class Planner {
 
   // The result applies all of `conjuncts`. Equal calls share their work.
   Candidate plan_item(const FromItem& item, const Conjuncts& conjuncts, const Goal& goal = {});
-  // Like plan_item, but the result shares no operator with other plans, so it can run while those
-  // are suspended.
-  Candidate plan_unshared_item(const FromItem& item, const Conjuncts& conjuncts);
   // False once so many items have been planned that each should get only its simplest plan.
   bool can_try_alternatives() const;
 
@@ -98,7 +90,6 @@ class Planner {
   Estimator estimator_;
   bool is_rescanned_ = false;
   absl::flat_hash_map<const FromItem*, VariableIndex> row_key_variables_;
-  absl::flat_hash_map<const FromItem*, std::optional<VariableIndex>> presence_variables_;
   absl::flat_hash_map<std::string, Candidate> item_plans_;
   absl::flat_hash_map<const Query*, Estimate> subplan_estimates_;
   absl::node_hash_map<const Expression*, std::optional<MembershipTest>> membership_tests_;

@@ -2,7 +2,6 @@
 
 #include "sql/binder/expression_builder.h"
 #include "sql/planner/query_level.h"
-#include "sql/planner/semi_joins.h"
 
 namespace walshift::sql {
 namespace {
@@ -27,6 +26,13 @@ bool can_copy(const Expression& expression) {
   }) && !is_volatile(expression);
 }
 
+// True if `query` has no FROM clause, and at most WHERE separates its outputs from its result.
+bool is_projection(const Query& query) {
+  return !query.from && query.common_tables.empty() && !query.is_grouped && query.windows.empty() &&
+         query.row_functions.empty() && query.order_by.empty() && !query.offset && !query.limit &&
+         query.distinct_outputs.empty();
+}
+
 // A view computes its columns after its joins, in a subquery without FROM. Replaces the references
 // of `condition` to such columns of `item` with their expressions.
 void inline_computed_columns(Expression& condition, const FromItem& item) {
@@ -35,8 +41,7 @@ void inline_computed_columns(Expression& condition, const FromItem& item) {
       inline_computed_columns(condition, item.children[i]);
     }
   }
-  if (item.kind != FromKind::kSubquery || item.query->from || !is_simple_query(*item.query) ||
-      !can_copy(condition)) {
+  if (item.kind != FromKind::kSubquery || !is_projection(*item.query) || !can_copy(condition)) {
     return;
   }
   visit_all_nodes(condition, [&](Expression& node) {

@@ -13,7 +13,6 @@
 #include "sql/planner/outer_joins.h"
 #include "sql/planner/pushdown.h"
 #include "sql/planner/query_copy.h"
-#include "sql/planner/semi_joins.h"
 #include "sql/planner/usage.h"
 
 namespace walshift::sql {

@@ -47,7 +47,6 @@ class SubqueryPlanner {
                          ? plan_query(*item_.query, item_.variables, {}, planner_)
                          : plan_operand(*item_.query, goal);
     planner_.add_stored_scan(plan, item_);
-    planner_.mark_presence(plan, item_);
     return plan;
   }
 
