@@ -20,7 +20,12 @@ now derives `b.id = 2` for a scan that has a condition that can fail, or that a 
 **Cost.** A join that used to fail on a key now takes quadratic time. The key of an index lookup, and a hash key
 with a subquery, are still computed before other conditions on that table, as in PostgreSQL.
 
-Open: an independent tester of the clients (a model) reduced three generated joins that get 22012, unlike in
+An independent tester of the clients (a model) reduced three generated joins that get 22012, unlike in
 PostgreSQL and 0.2.0. From reading, `merge_conjuncts` runs a division in `ON` before `abs(a) > 0` or an `EXISTS` in
-`WHERE`, and a computed column does not count as a guard. No fix was tried.
-`test_call_in_where_guards_a_join_condition` in `tests/known_issues` shows the first.
+`WHERE`, and a computed column does not count as a guard.
+
+More rules for the order would only imitate PostgreSQL further. `evaluate_conditions` now defers a data exception
+until the other conditions of its step have accepted the row, which fixes the first for any order. A row without an
+error costs the same. The order still matters for speed, since each deferred error is a C++ exception.
+
+Open: a guard in a later step, such as the semi-join of an `EXISTS`.

@@ -11,5 +11,6 @@ servers. The causes are from their reading.
 | A volatile aggregate in `BETWEEN`, repeated in the `ORDER BY` of `SELECT DISTINCT`, gets 42P10 | Not examined |
 | Two generated joins get 22012, where PostgreSQL and 0.2.0 return no rows | Not examined |
 
-No fix was tried. `tests/known_issues/test_open_sql_differences.py` shows all but the last, whose queries have not
-been reduced.
+A stored expression can now name its table's schema. A definition with `MSK` gets 0A000: resolving it instead would
+give an index keys that a node of an earlier release cannot compute. `tests/integration/test_stored_expressions.py`
+tests both. The volatile aggregate is open (`tests/known_issues/test_open_sql_differences.py`).

@@ -115,3 +115,32 @@ def test_subscriber_can_copy_with_a_literal_row_filter(connection, row_filter, r
         [(text,)] = connection.execute(
             "SELECT pg_get_expr(prqual, prrelid) FROM pg_publication_rel")
         assert connection.execute(f"SELECT FROM items WHERE {text}").rowcount == row_count
+
+
+DEFINITIONS = [
+    "ALTER TABLE items ADD CHECK ({})", "CREATE INDEX ON items (({}))",
+    "CREATE INDEX ON items (id) WHERE {}", "CREATE PUBLICATION feed FOR TABLE items WHERE ({})",
+    "ALTER TABLE items ADD is_valid boolean GENERATED ALWAYS AS ({}) STORED"]
+CREATE_ITEMS = "CREATE TABLE items (id int PRIMARY KEY, created_at timestamptz)"
+
+
+@pytest.mark.parametrize("definition", DEFINITIONS)
+def test_stored_expression_can_name_the_schema_of_its_table(connection, definition):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"{CREATE_ITEMS}; {definition.format('public.items.id > 0')}")
+        connection.execute("ALTER TABLE items RENAME TO renamed")
+        assert connection.execute("INSERT INTO renamed VALUES (1)").rowcount == 1
+
+
+@pytest.mark.parametrize("definition", DEFINITIONS)
+@pytest.mark.parametrize("call", [
+    "created_at AT TIME ZONE {}", "date_trunc('day', created_at, {})"])
+def test_stored_expression_refuses_an_abbreviation_without_a_fixed_offset(connection, definition,
+                                                                          call):
+    statement = definition.format(f"{call} IS NOT NULL")
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"{CREATE_ITEMS}; {statement.format(repr('Europe/Moscow'))}")
+        connection.execute("INSERT INTO items VALUES (1, now())")
+    with connection.transaction(force_rollback=True):
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match='abbreviation "MSK" in a'):
+            connection.execute(f"{CREATE_ITEMS}; {statement.format(repr('MSK'))}")

@@ -33,9 +33,6 @@ CASES = {
         "UPDATE parents SET note = 'new'"
         " WHERE id = 2 AND id IN (SELECT id FROM parents FOR UPDATE SKIP LOCKED)",
         "SELECT FROM parents WHERE id = 1 FOR UPDATE", SUCCESS, LOCK_TIMEOUT),
-    "small-sql-differences/stored-zone": (
-        "SELECT", "CREATE TABLE events (t timestamptz CHECK (t AT TIME ZONE 'MSK' > '2000-01-01'));"
-        " INSERT INTO events VALUES (now())", SUCCESS, "22023"),
     "small-sql-differences/distinct-between": (
         "SELECT", "SELECT DISTINCT sum(random()) BETWEEN 1 AND 2 FROM parents"
         " ORDER BY sum(random()) BETWEEN 1 AND 2", SUCCESS, "42P10"),
@@ -62,18 +59,6 @@ def test_outcome_matches_postgresql(shared_node, open_statement, statement, expe
 def test_postgresql_has_the_expected_outcome(postgres, name):
     open_statement, statement, expected, _ = CASES[name]
     assert run_case(postgres, open_statement, statement) == expected
-
-
-@mark_open_bug("small-sql-differences")
-@pytest.mark.parametrize("row_filter, known_failure", [("public.items.id > 0", "42P01")])
-def test_subscriber_can_copy_with_the_row_filter(node, row_filter, known_failure):
-    node.execute("CREATE TABLE items (id int)")
-    sql_state = capture_sql_state(
-        node, f"CREATE PUBLICATION p FOR TABLE items WHERE ({row_filter})")
-    if sql_state == SUCCESS:
-        condition = node.fetch_value("SELECT pg_get_expr(prqual, prrelid) FROM pg_publication_rel")
-        sql_state = capture_sql_state(node, f"SELECT FROM public.items WHERE {condition}")
-    check_result(sql_state, SUCCESS, known_failure)
 
 
 @mark_open_bug("valid-queries-fail")
@@ -104,19 +89,3 @@ def test_existing_constraint_ignores_the_bound_of_a_vector(walshift_binary, cons
 def test_vector_has_the_order_and_bound_of_postgresql(node):
     rows = node.execute("SELECT '1 2'::oidvector < '3', array_lower(''::oidvector, 1)")
     check_result(rows, [(False, 0)], known_failure=[(True, None)])
-
-
-@mark_open_bug("condition-runs-before-guard")
-def test_call_in_where_guards_a_join_condition(node):
-    node.execute("CREATE TABLE t (id, a, b) AS VALUES (1, 0, 1), (2, 2, 2);"
-                 " CREATE TABLE u AS TABLE t")
-    sql_state = capture_sql_state(
-        node, "SELECT FROM t JOIN u ON u.id = t.id AND t.b / t.a = 1 WHERE abs(t.a) > 0")
-    check_result(sql_state, SUCCESS, known_failure="22012")
-
-
-@mark_open_bug("skipped-index-is-not-validated")
-def test_skipped_index_is_validated(node):
-    node.execute("CREATE TABLE t (a int); CREATE INDEX i ON t (a)")
-    check_result(capture_sql_state(node, "CREATE INDEX IF NOT EXISTS i ON t (missing)"),
-                 "42703", known_failure=SUCCESS)

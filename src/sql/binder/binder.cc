@@ -49,7 +49,10 @@ StandaloneExpression bind_table_expression(const Node& expression, const catalog
                   .implicit_casts = &implicit_casts};
   Scope scope(state);
   VariableRange row;
-  scope.add_relation({.name = table.name, .columns = allocate_table_row(table, row, scope)});
+  const catalog::Schema* schema = environment.catalog.find_schema(table.schema_oid);
+  scope.add_relation({.schema_name = schema != nullptr ? schema->name : "",
+                      .name = table.name,
+                      .columns = allocate_table_row(table, row, scope)});
   StandaloneExpression result{
       *bind_clause(expression,
                    {.name = clause_name, .allows_subqueries = false, .allows_whole_rows = false},

@@ -130,6 +130,7 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
               "extensions and user-defined types are not allowed.");
     }
     reject_oidvector(bound.expression, "a row filter");
+    reject_variable_abbreviations(bound.expression, "a row filter");
     if (can_filter_fail(bound.expression)) {
       context.get_session().send_notice(
           NoticeSeverity::kWarning,

@@ -261,6 +261,8 @@ std::string execute_create_index(const Node& statement, Context& context) {
       build_index_concurrently(
           table.oid, context.get_catalog().find_table(table.oid)->indexes.back().oid, context);
     }
+  } else {
+    TableEditor(context, table).check_index_columns(statement);
   }
   return "CREATE INDEX";
 }

@@ -99,6 +99,7 @@ void TableEditor::add_check(const Node& constraint) {
   const Node& expression = constraint["raw_expr"];
   const StandaloneExpression bound = bind_check(expression);
   reject_oidvector(bound.expression, "a check constraint");
+  reject_variable_abbreviations(bound.expression, "a check constraint");
   check_named_sequences(bound.expression, context_.get_session());
   catalog::CheckConstraint check{
       context_.allocate_oid(), constraint["conname"].get_string(),

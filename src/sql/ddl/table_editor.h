@@ -36,6 +36,8 @@ class TableEditor {
 
   // table_indexes.cc
   void add_index(const Node& statement);
+  // For an index that IF NOT EXISTS skips. Throws 42703 if it names a missing column.
+  void check_index_columns(const Node& statement);
 
   // table_constraints.cc
   // `column_name` is set for a constraint in a column definition.
@@ -74,6 +76,7 @@ class TableEditor {
   // Assigns the OID and storage, and reserves the name. A generated name ends with `label`.
   void assign_index_identifiers(catalog::Index& index, std::string_view label);
   // Sets the types and expression_columns of `index` from its stored expressions.
+  catalog::Index read_index(const Node& statement);
   void bind_index_expressions(catalog::Index& index);
   // Drops the sequences of a column, which can change other columns too.
   void drop_column_sequences(catalog::AttributeNumber number, bool is_cascade,

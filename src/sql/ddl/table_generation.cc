@@ -27,6 +27,7 @@ void TableEditor::bind_generated_columns() {
       throw Error(sql_state::kInvalidObjectDefinition, "generation expression is not immutable");
     }
     reject_oidvector(bound.expression, "a generation expression");
+    reject_variable_abbreviations(bound.expression, "a generation expression");
     // The migration to Unicode rules does not compute stored values again.
     if (!context_.get_catalog().has_unicode_rules() &&
         depends_on_rules(table_, catalog::CheckConstraint{.expression = text},

@@ -39,6 +39,7 @@ void TableEditor::bind_index_expressions(catalog::Index& index) {
                   clause_name);
     }
     reject_oidvector(bound.expression, fmt::format("an {}", clause_name));
+    reject_variable_abbreviations(bound.expression, fmt::format("an {}", clause_name));
     text = resolve_time_literals(text, bound.expression, context_.get_session());
     columns.insert(bound.columns.begin(), bound.columns.end());
     return bound.expression.type;
@@ -55,7 +56,7 @@ void TableEditor::bind_index_expressions(catalog::Index& index) {
   index.expression_columns.assign(columns.begin(), columns.end());
 }
 
-void TableEditor::add_index(const Node& statement) {
+catalog::Index TableEditor::read_index(const Node& statement) {
   catalog::Index index{.name = statement["idxname"].get_string(),
                        .is_unique = statement["unique"].get_boolean(),
                        .are_nulls_distinct = !statement["nulls_not_distinct"]};
@@ -100,8 +101,26 @@ void TableEditor::add_index(const Node& statement) {
     resolve_collation(element["collation"], type.oid, context_.make_bind_environment());
     check_operator_class(element, type);
   }
+  return index;
+}
+
+void TableEditor::add_index(const Node& statement) {
+  catalog::Index index = read_index(statement);
   assign_index_identifiers(index, "idx");
   table_.indexes.push_back(std::move(index));
+}
+
+void TableEditor::check_index_columns(const Node& statement) {
+  try {
+    read_index(statement);
+  } catch (const Error& error) {
+    // Any other error of a definition can come from a feature that only PostgreSQL has.
+    const std::string_view state = error.get_state();
+    if (state == sql_state::kUndefinedColumn ||
+        !(state.starts_with("0A") || state.starts_with("42"))) {
+      throw;
+    }
+  }
 }
 
 }  // namespace walshift::sql::ddl

@@ -6,6 +6,8 @@
 #include "types/cast.h"
 #include "types/format.h"
 #include "types/identifier.h"
+#include "types/text.h"
+#include "types/zone_history.h"
 
 namespace walshift::sql::ddl {
 
@@ -25,6 +27,19 @@ bool is_stable_text_cast(Oid source, Oid target) {
          (is_string_type(target) && has_stable_format(source));
 }
 
+// Returns the zone of an AT TIME ZONE or date_trunc call, if that is a constant.
+std::optional<std::string_view> find_constant_zone(const Expression& node) {
+  if (node.function == nullptr ||
+      (node.function->name != "timezone" && node.function->name != "date_trunc")) {
+    return std::nullopt;
+  }
+  const Expression& zone =
+      node.function->name == "timezone" ? node.arguments.front() : node.arguments.back();
+  const bool is_constant = zone.kind == ExpressionKind::kConstant &&
+                           zone.type.oid == types::kText && !zone.value.is_null();
+  return is_constant ? std::optional(zone.value.get_text()) : std::nullopt;
+}
+
 }  // namespace
 
 bool is_time_literal(const Expression& node) {
@@ -40,6 +55,18 @@ bool is_immutable(const Expression& expression) {
            (node.kind == ExpressionKind::kCast && !is_time_literal(node) &&
             (!types::is_immutable_cast(node.arguments[0].type.oid, node.type.oid) ||
              is_stable_text_cast(node.arguments[0].type.oid, node.type.oid)));
+  });
+}
+
+void reject_variable_abbreviations(const Expression& expression, std::string_view clause_name) {
+  visit_nodes(expression, [&](const Expression& node) {
+    const std::optional<std::string_view> name = find_constant_zone(node);
+    if (name && !types::TimeZone::find_by_abbreviation_or_name(*name) &&
+        types::find_defining_zone(types::convert_to_lower(*name))) {
+      throw Error(sql_state::kFeatureNotSupported,
+                  "time zone abbreviation \"{}\" in {} is not supported", *name, clause_name)
+          .with_hint("Use a zone name such as 'Europe/Moscow'.");
+    }
   });
 }
 

@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <algorithm>
+#include <exception>
 
 #include "common/log.h"
 #include "runtime/memory_pool.h"
@@ -178,6 +179,12 @@ types::Row evaluate_arguments(const Expression& expression, Execution& execution
   }
 }
 
+// True if an evaluation of `condition`, even a failed one, leaves no state behind.
+bool is_stateless(const Expression& condition) {
+  return !is_volatile(condition) &&
+         !contains_node(condition, [](const Expression& node) { return node.query != nullptr; });
+}
+
 // Handles kSubscript and kSlice.
 [[gnu::noinline]] Value evaluate_subscript(const Expression& expression, Execution& execution) {
   const types::Row arguments = evaluate_arguments(expression, execution);
@@ -249,9 +256,26 @@ Value evaluate_node(const Expression& expression, Execution& execution) {
 }
 
 bool evaluate_conditions(const Expressions& conditions, Execution& execution) {
-  return std::ranges::all_of(conditions, [&](const Expression* condition) {
-    return evaluate_expression(*condition, execution).is_true();
-  });
+  std::exception_ptr first_error;
+  for (const Expression* condition : conditions) {
+    if (first_error && !is_stateless(*condition)) {
+      continue;
+    }
+    try {
+      if (!evaluate_expression(*condition, execution).is_true()) {
+        return false;
+      }
+    } catch (const Error& error) {
+      if (!error.get_state().starts_with("22") || !is_stateless(*condition)) {
+        throw;
+      }
+      first_error = first_error ? first_error : std::current_exception();
+    }
+  }
+  if (first_error) {
+    std::rethrow_exception(first_error);
+  }
+  return true;
 }
 
 bool evaluate_key(const Expressions& expressions, Execution& execution, std::string& key) {

@@ -29,6 +29,9 @@ inline types::Value evaluate_expression(const Expression& expression, Execution&
 inline bool evaluate_condition(const std::optional<Expression>& condition, Execution& execution) {
   return !condition || evaluate_expression(*condition, execution).is_true();
 }
+// Returns whether all `conditions` are true. A data exception (class 22) in one of them is thrown
+// only if no later one rejects the row, so that their order does not matter. That excludes those
+// with a subquery or a volatile call.
 bool evaluate_conditions(const Expressions& conditions, Execution& execution);
 
 // Replaces `key` with the encoded values of `expressions`. Returns false if one of them is NULL.

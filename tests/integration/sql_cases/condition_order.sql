@@ -12,6 +12,9 @@ SELECT id FROM purchases WHERE id <> 9 AND (2 / amount > 1 AND amount <> 0)
 SELECT a.id FROM purchases a JOIN purchases b ON a.id = b.id AND 2 / b.amount > 1 AND b.amount <> 0
 SELECT a.id FROM purchases a JOIN purchases b ON a.id = b.id AND b.amount <> 0 WHERE 2 / b.amount > 1
 SELECT a.id FROM purchases a JOIN purchases b ON a.id = b.id AND 2 / b.amount > 1 WHERE b.amount <> 0
+SELECT a.id FROM purchases a JOIN purchases b ON a.id = b.id AND a.id / a.amount = 1 WHERE abs(a.amount) > 0
+SELECT a.id FROM purchases a JOIN purchases b ON a.id = b.id AND a.id / a.amount = 1 AND 8 / a.amount = 4 WHERE abs(a.amount) > 0
+SELECT a.id FROM purchases a JOIN purchases b ON a.id = b.id AND a.id / a.amount = 1 WHERE abs(a.amount) >= 0
 SELECT a.id, b.id FROM purchases a LEFT JOIN purchases b ON a.id = b.id AND 2 / b.amount > 1 AND b.amount <> 0
 SELECT id FROM purchases WHERE 2 / amount > 1 AND amount <> 0 AND random() < 2
 SELECT amount FROM purchases GROUP BY amount HAVING count(*) > 0 AND (2 / max(amount) > 1 AND max(amount) <> 0)
