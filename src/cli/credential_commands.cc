@@ -133,7 +133,7 @@ class Certificates final : public Credential {
 
 void check_reloadable(const NodeLayout& node, const Json& entry) {
   if (entry["role"] != "down" &&
-      entry.value("supported_version", kFormatVersion1) < kFormatVersion4) {
+      entry.value("supported_version", kOldestPeerVersion) < kFormatVersion4) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "{} runs a release that cannot reload its credentials", node.get_qualified_name())
         .with_hint("Upgrade all nodes first.");

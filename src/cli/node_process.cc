@@ -150,7 +150,6 @@ bool try_restart_service(const NodeLayout& node) {
   if (!pid || !is_started_by_systemd(*pid)) {
     return false;
   }
-  // This signal kills a node of 0.1.0, which systemd also restarts.
   signal_nodes({node}, server::kRestartSignal);
   if (!wait_until([&] { return find_node_process(node).value_or(*pid) != *pid; },
                   "systemd to start " + node.get_qualified_name(),

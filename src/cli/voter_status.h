@@ -6,8 +6,7 @@
 // "clusters" of fetch_status.
 namespace walshift::cli {
 
-// Returns the newest "members" that a cluster's `nodes` report. It is empty if none answers, or if
-// they run version 0.1.0.
+// Returns the newest "members" that a cluster's `nodes` report. It is empty if none answers.
 Json get_newest_members(const Json& nodes);
 
 // Returns the member `name` as a quorum counts it. An unfinished change counts as not yet begun.

@@ -193,7 +193,7 @@ bool Consensus::is_better_primary(const MemberState& peer, TimePoint now) const 
     case Degradation::kSlowSyncs:
       return has_usable_disk && progress.sync_advantage == get_stall_timeout();
     case Degradation::kFullDisk:
-      return has_usable_disk && peer.version >= kFormatVersion3;  // Earlier ones do not report it.
+      return has_usable_disk;
     case Degradation::kLossyLinks:
       return has_usable_disk && report.has_lossless_links && !report.has_cold_caches;
     case Degradation::kColdCaches:

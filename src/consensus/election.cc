@@ -88,8 +88,8 @@ void Consensus::count_votes(TimePoint now) {
   const auto has_pre_voted = [&](const MemberState& peer) {
     return peer.pre_vote_requested_at >= std::max(oldest_valid_time, *pre_vote_started_at_);
   };
-  // The first election waits until every member has seen that the cluster is new. A member of
-  // version 1 has no Witness, so after a restart of all nodes its disk may be older unnoticed;
+  // The first election waits until every member has seen that the cluster is new. A member can
+  // lack its Witness, so after a restart of all nodes its disk may be older unnoticed;
   // waiting a while for unanimity lets the node with the newest log win.
   const bool needs_unanimity =
       state_.term == 0 ||

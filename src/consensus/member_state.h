@@ -12,7 +12,7 @@ namespace walshift::consensus {
 struct MemberState {
   NodeId id = kNoNode;
   bool is_connected = false;
-  FormatVersion version = kFormatVersion1;  // Negotiated by the latest connection.
+  FormatVersion version = kOldestPeerVersion;  // Negotiated by the latest connection.
 
   // The committed WAL on the member's disk, by the latest report and by the highest one.
   Lsn durable_lsn = kInvalidLsn;

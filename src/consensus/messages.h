@@ -43,8 +43,7 @@ struct ProbeReply {
 
   auto get_fields() {
     return std::tie(probe_sent_at, term, is_recovering, highest_durable_lsn, is_forced_primary,
-                    codec::version_1::kSized, membership, codec::kSinceVersion3, epoch_report,
-                    codec::kSinceVersion4, has_unverified_disk);
+                    membership, epoch_report, codec::kSinceVersion4, has_unverified_disk);
   }
 };
 
@@ -94,9 +93,8 @@ struct Heartbeat {
 
   auto get_fields() {
     return std::tie(term, sent_at, end_lsn, commit_lsn, is_commit_current, is_upstream_lagging,
-                    history, codec::version_1::kSized, membership, durable_lsns, primary_name,
-                    primary_address, codec::kSinceVersion3, has_full_disk, codec::kSinceVersion4,
-                    is_impaired);
+                    history, membership, durable_lsns, primary_name, primary_address, has_full_disk,
+                    codec::kSinceVersion4, is_impaired);
   }
 };
 
@@ -148,9 +146,8 @@ struct Acknowledgment {
 
   auto get_fields() {
     return std::tie(term, heartbeat_sent_at, flush_position, upstream_id, is_voter, applied_lsn,
-                    codec::kSinceVersion2, has_slow_reads, codec::kSinceVersion3, has_full_disk,
-                    has_lossy_primary_link, has_lossless_links, disk, codec::kSinceVersion4,
-                    has_cold_caches, fitness);
+                    has_slow_reads, has_full_disk, has_lossy_primary_link, has_lossless_links, disk,
+                    codec::kSinceVersion4, has_cold_caches, fitness);
   }
 };
 

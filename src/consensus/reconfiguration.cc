@@ -169,7 +169,7 @@ void Consensus::raise_cluster_version() {
       version = std::min(version, peer.version);
     } else if (id != configuration_.node_id && membership_.find_member(id) != nullptr &&
                !membership_.has_non_voter(id)) {
-      version = kFormatVersion1;
+      version = kOldestPeerVersion;
     }
   }
   // The first record cannot wait for an absent member. No older binary reads a file with zones.

@@ -14,7 +14,7 @@ NodeStatus decode_status(std::string_view bytes) {
 }
 
 std::string encode_progress(const SessionProgress& progress) {
-  return codec::encode(progress, kFormatVersion3);
+  return codec::encode(progress, kOldestPeerVersion);
 }
 
 SessionProgress decode_progress(std::string_view bytes) {
@@ -24,7 +24,7 @@ SessionProgress decode_progress(std::string_view bytes) {
 
 void write_resume_point(std::string& output, const ResumePoint& point) {
   const protocol::MessageWriter writer(output, protocol::BackendType::kResumePoint);
-  codec::encode(point, kFormatVersion2, output);
+  codec::encode(point, kOldestPeerVersion, output);
 }
 
 ResumePoint decode_resume_point(std::string_view body) {

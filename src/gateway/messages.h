@@ -31,8 +31,8 @@ struct NodeStatus {
   bool is_memory_exhausted = false;  // The kernel may be about to kill the node.
 
   auto get_fields() {
-    return std::tie(system_identifier, writable_term, applied_lsn, addresses, codec::kSinceVersion3,
-                    has_primary, is_memory_exhausted);
+    return std::tie(system_identifier, writable_term, applied_lsn, addresses, has_primary,
+                    is_memory_exhausted);
   }
 };
 
@@ -88,12 +88,12 @@ struct Resumption {
   bool may_crash_primary = false;  // Primaries have failed while they ran it.
 
   auto get_fields() {
-    return std::tie(point, has_output, codec::kSinceVersion3, completed_work, input_end_offset,
-                    is_canceled, may_crash_primary);
+    return std::tie(point, has_output, completed_work, input_end_offset, is_canceled,
+                    may_crash_primary);
   }
 };
 
-// From version 3, a node answers a relay's probe of a session with this, whatever the session is
+// A node answers a relay's probe of a session with this, whatever the session is
 // doing.
 struct SessionProgress {
   std::string token;

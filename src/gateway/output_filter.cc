@@ -39,7 +39,6 @@ bool is_partial_result(protocol::BackendType type) {
 void OutputFilter::reset_progress() {
   progress_ = Progress::kNothing;
   completed_work_ = {};
-  needs_completed_work_ = has_untyped_statement_ = has_bound_portal_ = false;
 }
 
 void OutputFilter::discard_input() {
@@ -53,14 +52,6 @@ void OutputFilter::discard_input() {
 OutputFilter::Progress OutputFilter::record_message(protocol::BackendType type,
                                                     std::string_view body) {
   completed_work_.completion_count += is_completion(type) ? 1 : 0;
-  has_bound_portal_ |= type == kBindComplete;
-  if (type == kParseComplete || type == kCloseComplete) {
-    needs_completed_work_ = true;
-  }
-  // A repeated Parse could infer other types than the client now knows.
-  if (type == kParameterDescription && has_untyped_statement_) {
-    return Progress::kIrrevocable;
-  }
   if (type != kCommandComplete) {
     return is_partial_result(type) ? Progress::kPartialResult : Progress::kIrrevocable;
   }
@@ -68,7 +59,6 @@ OutputFilter::Progress OutputFilter::record_message(protocol::BackendType type,
   const bool is_begin = command == "BEGIN" || command == "START";
   completed_work_.has_begun_block |= is_begin;
   completed_work_.may_have_set_modes |= is_begin || command == "SET";
-  needs_completed_work_ |= completed_work_.may_have_set_modes || has_bound_portal_;
   return command == "COMMIT" || command == "ROLLBACK" || command == "DISCARD"
              ? Progress::kIrrevocable
              : Progress::kPartialResult;
@@ -103,8 +93,6 @@ void OutputFilter::filter_input(std::string& output, Handler handle_message) {
     } else if (type == kStatementTypes || type == kParseComplete) {
       completed_work_.parse_responses += input.substr(0, size);
     }
-    has_untyped_statement_ |=
-        std::exchange(previous_type_, type) != kStatementTypes && type == kParseComplete;
     if (!is_for_relay(type)) {
       remaining_size_ = size;
       progress_ = std::max(progress_, record_message(type, body));
@@ -117,7 +105,6 @@ void OutputFilter::filter_input(std::string& output, Handler handle_message) {
       reset_progress();
     } else if (type == kSequenceValues) {
       completed_work_.sequence_values = body;
-      needs_completed_work_ = true;
     } else if (type == kSideEffect) {
       progress_ = Progress::kIrrevocable;
     }

@@ -33,8 +33,6 @@ class OutputFilter {
   Progress get_progress() const { return is_inside_message() ? Progress::kIrrevocable : progress_; }
   bool is_inside_message() const { return remaining_size_ > 0; }
   const CompletedWork& get_completed_work() const { return completed_work_; }
-  // Whether only a node that reads CompletedWork can continue the response.
-  bool needs_completed_work() const { return needs_completed_work_; }
 
   // Forgets what a node has sent beyond the client's output.
   void discard_input();
@@ -47,10 +45,6 @@ class OutputFilter {
   size_t remaining_size_ = 0;  // The missing part of the client's current message.
   Progress progress_ = Progress::kNothing;
   CompletedWork completed_work_;
-  bool needs_completed_work_ = false;
-  bool has_untyped_statement_ = false;  // A ParseComplete lacked kStatementTypes.
-  protocol::BackendType previous_type_ = protocol::BackendType::kResumePoint;
-  bool has_bound_portal_ = false;
 };
 
 }  // namespace walshift::gateway

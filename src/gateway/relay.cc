@@ -177,7 +177,6 @@ bool Relay::relay_bytes() {
       }
     }
     if (stream_) {
-      deadline = std::min(deadline, renew_token());
       send_input();
       deadline = std::min(deadline, probe_session());
     }
@@ -360,17 +359,12 @@ TimePoint Relay::attach() {
   if (!route_) {
     return primary_deadline_;
   }
-  const FormatVersion version = route_->link->get_version();
-  if (version < kFormatVersion3 && filter_.needs_completed_work()) {
-    end_session(Error(sql_state::kFeatureNotSupported,
-                      "the primary's release cannot continue a partly answered request"));
-  }
   route_term_ = route_->writable_term;
   is_resuming_ = !token_.empty();
   if (is_resuming_) {
     first_request_memory_ = state_.reserve_memory();
-    write_resumption(first_request_, token_, make_resumption(), version);
-    has_sent_cancellation_ = is_canceled_ || version < kFormatVersion3;
+    write_resumption(first_request_, token_, make_resumption(), route_->link->get_version());
+    has_sent_cancellation_ = is_canceled_;
   }
   stream_ = route_->link->open_stream();
   // The link can have failed or been superseded before the stream existed.
@@ -397,23 +391,6 @@ void Relay::return_input() {
   client_.prepend_input(bytes);
 }
 
-// A node of version 2 has no probes, but answers Flush with a token if one is due. Returns when to
-// call it again. In a transaction, Flush would restart idle_in_transaction_session_timeout.
-TimePoint Relay::renew_token() {
-  if (route_->link->get_version() >= kFormatVersion3 || !is_between_transactions()) {
-    return kNoDeadline;
-  }
-  if (get_monotonic_time() >= renewal_time_) {
-    renewal_time_ = make_deadline(kTokenRenewalInterval);
-    std::string message;
-    ByteWriter writer(message);
-    writer.write_fixed(protocol::FrontendType::kFlush);
-    writer.write_big_endian(uint32_t{sizeof(uint32_t)});
-    input_.append_bytes(message);
-  }
-  return renewal_time_;
-}
-
 // Returns when to call it again.
 TimePoint Relay::probe_session() {
   if (is_resuming_ || token_.empty() || point_.is_pinned) {
@@ -433,10 +410,8 @@ TimePoint Relay::probe_session() {
 
 void Relay::send_probe() {
   probe_time_ = get_monotonic_time();
-  is_probing_ = route_->link->get_version() >= kFormatVersion3;
-  if (is_probing_) {
-    stream_->send_probe();
-  }
+  is_probing_ = true;
+  stream_->send_probe();
 }
 
 void Relay::receive_progress() {

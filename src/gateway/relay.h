@@ -98,7 +98,6 @@ class Relay {
   void detach();
   TimePoint leave_superseded_node();
   TimePoint attach();
-  TimePoint renew_token();
   TimePoint probe_session();
   void send_probe();
   void receive_progress();

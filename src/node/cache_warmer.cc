@@ -118,8 +118,7 @@ void CacheWarmer::prepare_promotion(TimePoint promotion_deadline) {
 NodeId CacheWarmer::find_source() const {
   const replication::Status status = replicator_.get_status();
   for (const replication::PeerStatus& peer : status.peers) {
-    if (peer.id == status.leadership.primary_id && peer.is_reachable &&
-        peer.version >= kFormatVersion2) {
+    if (peer.id == status.leadership.primary_id && peer.is_reachable) {
       return peer.id;
     }
   }

@@ -35,8 +35,6 @@ constexpr Duration kReleaseTimeoutAfterError = 1s;
 
 // How long a session waits for another session's pending release or revocation.
 constexpr Duration kPendingReleaseTimeout = 5s;
-// Cluster version 1 cannot log that a release is pending.
-constexpr Duration kUnannouncedReleaseTimeout = 500ms;
 
 // How long a consumer that has lost its slot may stall inside a chunked transaction.
 constexpr Duration kReaderHoldTimeout = 30s;
@@ -298,13 +296,9 @@ bool SlotService::wait_for_release(const slot::Result& result, bool is_unlimited
   if (result.outcome != Outcome::kInUse) {
     return false;
   }
-  Duration timeout = kPendingReleaseTimeout;
   if (!is_unlimited && !result.slot.is_release_pending &&
       std::ranges::none_of(replicator_.get_status().peers, is_unreachable_holder)) {
-    if (wal_.get_cluster_version() != kFormatVersion1) {
-      return false;
-    }
-    timeout = kUnannouncedReleaseTimeout;
+    return false;
   }
   const auto is_released = [&]() REQUIRES(mutex_) {
     const slot::Slot* slot =
@@ -312,8 +306,8 @@ bool SlotService::wait_for_release(const slot::Result& result, bool is_unlimited
     return slot == nullptr || !slot->is_active();
   };
   UniqueLock lock(mutex_);
-  return state_changed_.wait_until(lock, is_released,
-                                   is_unlimited ? kNoDeadline : make_deadline(timeout));
+  return state_changed_.wait_until(
+      lock, is_released, is_unlimited ? kNoDeadline : make_deadline(kPendingReleaseTimeout));
 }
 
 // A consumer can have its response before its advance is applied.
@@ -352,12 +346,6 @@ void SlotService::resync_table(SlotUser user, const slot::Slot& slot, Oid table_
 bool SlotService::signal_active_session(int32_t process_id, const slot::Slot& slot,
                                         Operation signal) {
   const slot::SessionId target = slot.get_active_session();
-  if (const LockGuard lock(mutex_); !is_defined(signal, state_machine_.get_cluster_version())) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "cannot signal PID {} on node {} until all members are upgraded", target.process_id,
-                target.node_id)
-        .with_hint("Run the function on that node.");
-  }
   return execute_command(Scope::kCluster, {.operation = signal,
                                            .session = {options_.node_id, process_id},
                                            .name = slot.name,

@@ -464,8 +464,7 @@ bool SlotService::is_waiting_for_members() const {
              status.peers,
              [&](const replication::PeerStatus& peer) {
                return !peer.is_reachable ||
-                      (status.leadership.is_primary && peer.version >= kFormatVersion3 &&
-                       peer.disk.oldest_lsn == kMaxLsn);
+                      (status.leadership.is_primary && peer.disk.oldest_lsn == kMaxLsn);
              });
 }
 

@@ -95,6 +95,16 @@ std::string_view find_error_message(std::string_view body) {
   return {};
 }
 
+FormatVersion negotiate_link_version(FormatVersion peer_version, std::string_view peer_kind) {
+  if (peer_version < kOldestPeerVersion) {
+    throw Error(sql_state::kProtocolViolation,
+                "the {0} supports versions up to {1}, but a link needs version {2}; upgrade that "
+                "{0} to release 0.3.0 or later",
+                peer_kind, peer_version, kOldestPeerVersion);
+  }
+  return std::min(peer_version, kNewestFormatVersion);
+}
+
 }  // namespace
 
 void write_request(std::string& output, const StartupRequest& request) {
@@ -136,7 +146,8 @@ FormatVersion request_link(Connection& connection, LinkSecurity security,
   if (static_cast<char>(reply.type) != kLinkAcceptance) {
     throw Error(sql_state::kConnectionFailure, "it refused: {}", find_error_message(reply.body));
   }
-  const auto node_version = MessageReader(reply.body).read_big_endian<FormatVersion>();
+  const FormatVersion version =
+      negotiate_link_version(MessageReader(reply.body).read_big_endian<FormatVersion>(), "node");
   // Members share one certificate, whose authority is their own.
   if (security != LinkSecurity::kNone) {
     const runtime::Address address = tunnel_target.empty()
@@ -145,7 +156,7 @@ FormatVersion request_link(Connection& connection, LinkSecurity security,
     connection.start_tls(*tls, deadline,
                          security == LinkSecurity::kMemberCertificate ? "" : address.host);
   }
-  return std::clamp(node_version, kFormatVersion2, kNewestFormatVersion);
+  return version;
 }
 
 void accept_link(Connection& connection, const LinkRequest& request, const runtime::TlsContext* tls,
@@ -172,7 +183,7 @@ FirstRequest read_first_request(Connection& connection, const runtime::TlsContex
     if ((code >> 16 == kLinkRequestMajor || code >> 16 == kTunnelRequestMajor) &&
         !connection.is_encrypted()) {
       LinkRequest link{reader.read_fixed<LinkSecurity>(),
-                       std::clamp(code & 0xFFFF, kFormatVersion2, kNewestFormatVersion)};
+                       negotiate_link_version(code & 0xFFFF, "gateway")};
       std::string address(reader.get_remaining());
       if (code >> 16 == kTunnelRequestMajor) {
         return TunnelRequest{std::move(link), std::move(address)};

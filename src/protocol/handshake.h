@@ -27,7 +27,7 @@ enum class LinkSecurity : uint8_t { kNone, kClientCertificate, kMemberCertificat
 // From a relay: makes the connection a gateway::Link.
 struct LinkRequest {
   LinkSecurity security = LinkSecurity::kNone;
-  FormatVersion version = kFormatVersion2;  // The newest that both ends have.
+  FormatVersion version = kOldestPeerVersion;  // The newest that both ends have.
   std::string origin_host;  // Of the relay, if a standby has sent the request for a tunnel.
 };
 

@@ -72,8 +72,7 @@ void Channel::secure_stream(const Options& options, runtime::TlsRole role) {
   }
 }
 
-// A hello offers the versions from the sender's cluster version to its newest one. A node of
-// version 1 requires the former to be 1, and ignores what follows the nonce.
+// A hello offers the versions from the sender's cluster version to its newest one.
 std::string Channel::write_hello(const Options& options, Incarnation incarnation) {
   std::string hello(kMagic);
   ByteWriter writer(hello);
@@ -121,7 +120,19 @@ std::string Channel::read_hello(const Options& options) {
 }
 
 void Channel::check_version() const {
-  if (const FormatVersion cluster_version = get_cluster_version_(); version_ < cluster_version) {
+  const FormatVersion cluster_version = get_cluster_version_();
+  // A primary of the previous release would continue in the older cluster version.
+  if (version_ < kOldestPeerVersion ||
+      (version_ < kNewestFormatVersion &&
+       std::max(cluster_version, peer_cluster_version_) < kOldestPeerVersion)) {
+    throw Error(
+        sql_state::kProtocolViolation,
+        "node id {} supports versions up to {} and has cluster version {}, but a rolling "
+        "upgrade needs cluster version {}; finish the upgrade of all nodes to release 0.3.0 "
+        "first, or stop all nodes and upgrade them together",
+        peer_id_, version_, peer_cluster_version_, kOldestPeerVersion);
+  }
+  if (version_ < cluster_version) {
     throw Error(
         sql_state::kProtocolViolation,
         "node id {} supports versions up to {}, but the cluster version is {}; upgrade that node",

@@ -9,8 +9,7 @@
 
 namespace walshift::replication {
 
-// A kIdentity channel ends after the handshake, also on a node of version 1, which does not know
-// it.
+// A kIdentity channel ends after the handshake.
 enum class ChannelPurpose : uint8_t { kControl, kWalStream, kSeed, kIdentity };
 
 // Appends to `output` a frame with `payload`.

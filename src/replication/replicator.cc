@@ -234,8 +234,8 @@ class Replicator::Implementation final : private consensus::Environment {
     }
   }
 
-  // A copy of a member's directory contacts no peer, because one of version 1 would accept it. The
-  // two addresses can also differ by spelling or by forwarding.
+  // A copy of a member's directory contacts no peer. The two addresses can also differ by spelling
+  // or by forwarding.
   void verify_own_address() {
     update_contacts();
     FailureLog failure_log;
@@ -318,7 +318,7 @@ class Replicator::Implementation final : private consensus::Environment {
     const NodeId peer_id = channel.get_peer_id();
     peer_incarnations_[peer_id] = channel.get_peer_incarnation();
     consensus_.set_peer_version(peer_id, channel.get_version());
-    if (is_connected && channel.get_version() >= kFormatVersion2) {
+    if (is_connected) {
       network_.send_frame(peer_id,
                           static_cast<char>(ControlTag::kClientAddress) + options_.client_address);
     }
@@ -872,9 +872,7 @@ bool Replicator::is_non_voter() const { return implementation_->is_non_voter_; }
 void Replicator::send_hot_set_message(NodeId peer_id, const std::string& payload) {
   Implementation& state = *implementation_;
   state.loop_.post([&state, peer_id, frame = static_cast<char>(ControlTag::kHotSet) + payload] {
-    if (state.network_.get_peer_version(peer_id) >= kFormatVersion2) {
-      state.network_.send_frame(peer_id, frame);
-    }
+    state.network_.send_frame(peer_id, frame);
   });
 }
 

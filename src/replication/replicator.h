@@ -99,7 +99,7 @@ class Replicator {
   // (stream_pacer.h). Does not block.
   void request_low_lag();
 
-  // Like send_to_primary, for Listener::on_hot_set_message_received. A peer of version 1 gets none.
+  // Like send_to_primary, for Listener::on_hot_set_message_received.
   void send_hot_set_message(NodeId peer_id, const std::string& payload);
 
  private:

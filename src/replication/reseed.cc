@@ -357,18 +357,8 @@ void discard_partial_seed(const Path& directory) {
   }
 }
 
-Path get_witness_stamp_path(const Path& directory) {
-  return directory / kExportDirectory / "stamp";
-}
-
 bool install_seed(const Path& directory) {
-  if (const Path exports = directory / kExportDirectory; fs::exists(exports)) {
-    for (const Path& path : std::vector<Path>(fs::directory_iterator(exports), {})) {
-      if (path != get_witness_stamp_path(directory)) {
-        fs::remove_all(path);
-      }
-    }
-  }
+  fs::remove_all(directory / kExportDirectory);
   const Path seed_directory = directory / kCompleteSeedDirectory;
   if (!fs::exists(seed_directory)) {
     return false;

@@ -70,7 +70,4 @@ bool has_unfinished_repair(const Path& directory);
 // Removes an unfinished download and that mark. It yields only once a new download is unaffected.
 void discard_partial_seed(const Path& directory);
 
-// Returns a path among the exports, which release 0.1.0 deletes at startup and install_seed keeps.
-Path get_witness_stamp_path(const Path& directory);
-
 }  // namespace walshift::replication

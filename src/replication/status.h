@@ -61,9 +61,9 @@ struct PeerStatus {
   // The peer's latest report. Known only on the primary.
   Lsn flush_lsn = kInvalidLsn;
   NodeId upstream_id = kNoNode;
-  FormatVersion version = kFormatVersion1;  // Negotiated by the latest connection.
-  consensus::DiskReport disk;               // From the latest report.
-  std::string client_address;               // Empty until the peer has announced it.
+  FormatVersion version = kOldestPeerVersion;  // Negotiated by the latest connection.
+  consensus::DiskReport disk;                  // From the latest report.
+  std::string client_address;                  // Empty until the peer has announced it.
   StandbyProgress progress;
   ArchiveReport archive;  // The last one, also of an unreachable peer.
 };

@@ -21,8 +21,7 @@ constexpr size_t kMaxUnflushedSize = size_t{16} << 20;
 enum class FrameKind : uint8_t {
   kBatch,
   kWalUnavailable,
-  // The receiver's last record is not the sender's. A receiver of version 1 rejects this frame and
-  // retries.
+  // The receiver's last record is not the sender's.
   kLogMismatch,
 };
 
@@ -36,18 +35,16 @@ Error make_mismatch_error(const Channel& channel, wal::LogPosition position) {
 // so equal positions do not prove equal logs.
 struct StreamRequest {
   wal::LogPosition start;
-  std::optional<uint64_t> last_record_checksum;  // Version 1 neither sends nor reads it.
-  std::optional<uint64_t> nonce;  // TermHistory::get_nonce_at(start.lsn), from version 3 on.
+  uint64_t nonce = 0;                            // TermHistory::get_nonce_at(start.lsn).
+  std::optional<uint64_t> last_record_checksum;  // Absent if the log no longer has the record.
 };
 
-std::string encode_request(const wal::Wal& wal, wal::LogPosition start, FormatVersion version) {
+std::string encode_request(const wal::Wal& wal, wal::LogPosition start) {
   std::string request;
   ByteWriter writer(request);
   writer.write_fixed(start.term);
   writer.write_fixed(start.lsn);
-  if (version >= kFormatVersion3) {
-    writer.write_fixed(wal.get_term_history().get_nonce_at(start.lsn));
-  }
+  writer.write_fixed(wal.get_term_history().get_nonce_at(start.lsn));
   runtime::run_blocking([&] {
     wal.visit_record_before(start.lsn, [&](const wal::Record& record) {
       writer.write_fixed(compute_record_checksum(record));
@@ -56,12 +53,10 @@ std::string encode_request(const wal::Wal& wal, wal::LogPosition start, FormatVe
   return request;
 }
 
-StreamRequest decode_request(std::string_view bytes, FormatVersion version) {
+StreamRequest decode_request(std::string_view bytes) {
   ByteReader reader(bytes, sql_state::kProtocolViolation);
-  StreamRequest request{{reader.read_fixed<Term>(), reader.read_fixed<Lsn>()}};
-  if (version >= kFormatVersion3) {
-    request.nonce = reader.read_fixed<uint64_t>();
-  }
+  StreamRequest request{{reader.read_fixed<Term>(), reader.read_fixed<Lsn>()},
+                        reader.read_fixed<uint64_t>()};
   if (!reader.is_at_end()) {
     request.last_record_checksum = reader.read_fixed<uint64_t>();
   }
@@ -69,7 +64,7 @@ StreamRequest decode_request(std::string_view bytes, FormatVersion version) {
 }
 
 bool matches_last_record(const wal::Wal& wal, const StreamRequest& request) {
-  if (request.nonce && request.nonce != wal.get_term_history().get_nonce_at(request.start.lsn)) {
+  if (request.nonce != wal.get_term_history().get_nonce_at(request.start.lsn)) {
     return false;
   }
   bool is_matching = true;
@@ -206,8 +201,7 @@ wal::LogPosition validate_records(wal::LogPosition previous, std::string_view re
 void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& commit_watermark,
                      StreamPacer& pacer, Duration idle_timeout, StreamProgress& progress) {
   const absl::Cleanup reset_progress = [&progress] { progress = {}; };
-  const StreamRequest request =
-      decode_request(channel.read_frame(idle_timeout), channel.get_version());
+  const StreamRequest request = decode_request(channel.read_frame(idle_timeout));
   FrameKind kind = FrameKind::kLogMismatch;
   try {
     Sender(channel, wal, commit_watermark, pacer, idle_timeout, progress).run(request);
@@ -231,7 +225,7 @@ bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& c
                         const std::function<bool(size_t)>& should_stop) {
   const absl::Cleanup reset_progress = [&progress] { progress = {}; };
   wal::LogPosition position = wal.get_insert_position();
-  channel.write_frame(encode_request(wal, position, channel.get_version()), {}, idle_timeout);
+  channel.write_frame(encode_request(wal, position), {}, idle_timeout);
   while (true) {
     ByteReader frame(channel.read_frame(idle_timeout), sql_state::kProtocolViolation);
     runtime::check_interrupts();

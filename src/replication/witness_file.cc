@@ -8,7 +8,6 @@
 
 #include "common/checksum.h"
 #include "common/log.h"
-#include "replication/reseed.h"
 
 namespace walshift::replication {
 namespace {
@@ -47,14 +46,6 @@ void* map_shared_memory(const std::string& name, size_t size) {
   return address;
 }
 
-// No copy of a file has its ctime. Returns 0 if there is no such file.
-int64_t read_change_time(const Path& path) {
-  struct stat status{};
-  return ::stat(path.c_str(), &status) == 0
-             ? status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec
-             : 0;
-}
-
 }  // namespace
 
 WitnessFile::WitnessFile(const Options& options, const wal::Wal& wal) {
@@ -67,21 +58,10 @@ WitnessFile::WitnessFile(const Options& options, const wal::Wal& wal) {
   if (contents_->directory_checksum != checksum) {
     *contents_ = {.directory_checksum = checksum};
   }
+  // Release 0.1.0 can still open this directory, and makes promises without updating the Witness.
   if (wal.get_cluster_version() == kFormatVersion1 && wal.get_flush_position().term > 0) {
-    check_stamp(get_witness_stamp_path(options.directory));
+    contents_->witness.is_complete = false;
   }
-}
-
-// Release 0.1.0 can still open this directory, and makes promises without updating the Witness. It
-// deletes the stamp as it starts.
-void WitnessFile::check_stamp(const Path& path) {
-  if (const int64_t time = read_change_time(path); time != 0 && time == contents_->stamp_time) {
-    return;
-  }
-  contents_->witness.is_complete = false;
-  std::error_code error;  // Without a stamp, the next start counts as a reboot too.
-  std::filesystem::create_directories(path, error);
-  contents_->stamp_time = read_change_time(path);
 }
 
 WitnessFile::~WitnessFile() {

@@ -24,11 +24,9 @@ class WitnessFile {
  private:
   struct Contents {
     uint64_t directory_checksum = 0;  // Of the path of the data directory, and of this layout.
-    int64_t stamp_time = 0;           // The ctime of get_witness_stamp_path, in nanoseconds.
+    int64_t padding = 0;              // Keeps the layout of release 0.3.0.
     consensus::Witness witness;
   };
-
-  void check_stamp(const Path& path);
 
   Contents private_contents_;
   Contents* contents_ = &private_contents_;

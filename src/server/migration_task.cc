@@ -49,25 +49,18 @@ std::optional<Problem> attempt_migration(const ServerContext& server, Term term,
 }  // namespace
 
 void run_migration_task(const ServerContext& server) {
-  // Version 2 cannot record that an index is verified, so version 3 needs another attempt.
-  FormatVersion completed_version = kFormatVersion1;
   for (Duration delay = {};; runtime::sleep_for(std::max(delay, kPollInterval))) {
     // A writable node has applied all earlier terms, so the catalog is read after the term.
     const Term term = server.node.get_writable_term();
     const catalog::CatalogPtr catalog = server.node.get_database().get_catalog();
     const bool is_migrated = catalog->find_schema(catalog::kSystemSchemaOid)->has_unicode_rules;
-    const FormatVersion version = server.node.get_cluster_version();
-    const bool is_due =
-        term != 0 && (is_migrated || !catalog->has_unicode_rules()) && version > completed_version;
+    const bool is_due = term != 0 && (is_migrated || !catalog->has_unicode_rules());
     const TimePoint start_time = get_monotonic_time();
     const std::optional<Problem> problem =
         is_due ? attempt_migration(server, term, !is_migrated) : std::nullopt;
     server.node.set_migration_problem(problem);
     if (is_due && is_migrated && !problem && server.node.get_writable_term() == term) {
-      if (version >= kFormatVersion3) {
-        return;
-      }
-      completed_version = version;
+      return;
     }
     delay = kRetryDelayFactor * (get_monotonic_time() - start_time);
   }

@@ -22,9 +22,6 @@ using protocol::MessageReader;
 // How long a session keeps the memory of a large statement between two messages of a pipeline.
 constexpr Duration kRequestMemoryTimeout = 100ms;
 
-// For the end of the repeated input, which a resumption of version 2 lacks.
-constexpr uint64_t kUnknownEndOffset = UINT64_MAX;
-
 void read_formats(MessageReader& reader, Formats& formats) {
   formats.resize(reader.read_big_endian<uint16_t>());
   for (Format& format : formats) {
@@ -99,20 +96,15 @@ std::pair<BackendType, std::string_view> read_backend_message(MessageReader& out
   return {type, output.read_bytes(output.read_big_endian<uint32_t>() - sizeof(uint32_t))};
 }
 
-// Consumes `output` through its next ParseComplete. Returns the types that precede it from
-// version 3.
-std::optional<std::string_view> read_statement_types(MessageReader& output) {
-  std::optional<std::string_view> types;
+// Consumes `output` through its next kStatementTypes message, and returns that message's body.
+std::string_view read_statement_types(MessageReader& output) {
   while (!output.is_at_end()) {
-    const auto [type, body] = read_backend_message(output);
-    if (type == BackendType::kParseComplete) {
-      break;
-    }
-    if (type == BackendType::kStatementTypes) {
-      types = body;
+    if (const auto [type, body] = read_backend_message(output);
+        type == BackendType::kStatementTypes) {
+      return body;
     }
   }
-  return types;
+  throw Error(sql_state::kProtocolViolation, "the response to a Parse lacks the statement's types");
 }
 
 // Makes the position of `error` relative to a text that has `prefix` before the statement.
@@ -138,8 +130,7 @@ class QueryProcessor {
     using enum gateway::TransactionState;
     const gateway::Resumption& resumption = resumed.resumption;
     if (resumption.may_crash_primary) {
-      unrepeatable_end_offset_ =
-          resumption.input_end_offset != 0 ? resumption.input_end_offset : kUnknownEndOffset;
+      unrepeatable_end_offset_ = resumption.input_end_offset;
     }
     if (resumed.commit) {
       return recover_response(*resumed.commit);
@@ -212,7 +203,6 @@ class QueryProcessor {
       if (message.type == FrontendType::kSync || message.type == FrontendType::kQuery ||
           message.type == FrontendType::kFunctionCall) {
         is_skipping_until_sync_ = false;
-        detect_end_of_repeated_input();
         session_.send_ready_for_query();
         if (block_.get_state() == TransactionBlock::State::kFailed && should_move_failed_block()) {
           return SessionEnd::kHandover;
@@ -271,31 +261,13 @@ class QueryProcessor {
     } else if (message.type == FrontendType::kClose) {
       handle_close(read_target(reader));
     } else if (message.type == FrontendType::kParse) {
-      repeat_parse(read_parse_message(reader), read_statement_types(responses));
+      const ParseMessage parse = read_parse_message(reader);
+      statements_.add_typed_statement(parse.name, parse.text, read_statement_types(responses),
+                                      find_utility);
     }
     block_.rollback();
     session_.end_statement();
     connection_.get_output().resize(output_size);
-  }
-
-  void repeat_parse(const ParseMessage& parse, std::optional<std::string_view> types) {
-    if (types) {
-      return statements_.add_typed_statement(parse.name, parse.text, *types, find_utility);
-    }
-    try {
-      // Before cluster version 3, only a plan keeps later settings from affecting the statement.
-      if (!is_recovery_canceled_) {
-        return add_statement(parse);
-      }
-    } catch (const Error& error) {
-      if (error.is_fatal()) {
-        throw;
-      }
-      // The Parse can have depended on its transaction, as on SET LOCAL search_path.
-      is_recovery_canceled_ = error.get_state() == sql_state::kQueryCanceled;
-    }
-    statements_.add_unprepared_statement(parse.name, parse.text, parse.parameter_oids,
-                                         find_utility);
   }
 
   // Answers input that has committed on another node.
@@ -316,22 +288,11 @@ class QueryProcessor {
       }
     }
     if (commit.response->ends_request) {
-      detect_end_of_repeated_input();
       session_.send_ready_for_query();
     }
   }
 
-  // Call it before a response is sent. A relay sends its repeated input at once, whereas input that
-  // depends on the response cannot have arrived yet.
-  void detect_end_of_repeated_input() {
-    if (unrepeatable_end_offset_ == kUnknownEndOffset && !connection_.has_buffered_input())
-        [[unlikely]] {
-      unrepeatable_end_offset_ = 0;
-    }
-  }
-
   void flush_output() {
-    detect_end_of_repeated_input();
     if (SessionRelay* relay = session_.get_relay()) {
       relay->write_resume_point(is_skipping_until_sync_);
     }
@@ -781,7 +742,6 @@ class QueryProcessor {
   Formats parameter_formats_;  // A member so that Bind reuses its capacity.
   bool is_skipping_until_sync_ = false;
   bool is_paused_by_flush_ = false;
-  bool is_recovery_canceled_ = false;   // No further repeated Parse may wait for a lock.
   bool has_bound_portal_ = false;       // In the current transaction.
   std::optional<Error> request_error_;  // For the next message.
   // Where the current message starts, once the answered input has been skipped.

@@ -221,10 +221,8 @@ void resume_relayed_session(const ServerContext& server, protocol::Connection& c
                             const SessionIdentity& identity, bool is_link_encrypted,
                             TimePoint deadline) {
   // Members encrypt every link that leaves their host.
-  if (identity.is_direct || identity.has_gateway) {
-    check_encryption(server, identity.is_direct ? identity.is_direct_encrypted : is_link_encrypted,
-                     identity.has_gateway);
-  }
+  check_encryption(server, identity.is_direct ? identity.is_direct_encrypted : is_link_encrypted,
+                   !identity.is_direct);
   connection.set_max_message_size(protocol::kMaxMessageSize);
   const std::optional<protocol::Message> message = connection.read_message(deadline);
   if (!message) {

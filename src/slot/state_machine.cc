@@ -205,24 +205,6 @@ void StateMachine::start_leading() {
   phase_ = is_rich_ ? Phase::kRich : Phase::kLean;
   environment_.set_log_logical_info(is_rich_);
   environment_.set_barrier(is_rich_);
-  if (get_cluster_version() == kFormatVersion1) {
-    repeat_history_invalidations();
-  }
-}
-
-// Members of format version 1 ignore history epochs. These records, which precede the other slot
-// records of the term, give them the same invalidations and have no effect on newer members.
-void StateMachine::repeat_history_invalidations() {
-  for (const auto& [name, slot] : cluster_slots_.get_slots()) {
-    if (slot.invalidation == get_storable_invalidation(Invalidation::kHistoryLost)) {
-      environment_.append_slot_record(primary_term_,
-                                      encode_command({.operation = Operation::kInvalidate,
-                                                      .name = name,
-                                                      .restart_lsn = kMaxLsn,
-                                                      .invalidation = slot.invalidation},
-                                                     kFormatVersion1));
-    }
-  }
 }
 
 Invalidation StateMachine::get_storable_invalidation(Invalidation invalidation) const {

@@ -206,7 +206,6 @@ class StateMachine {
   Invalidation get_storable_invalidation(Invalidation invalidation) const;
 
   void start_leading();
-  void repeat_history_invalidations();
   void apply_local_history_epoch();
   Result apply_cluster_command(const Command& command, Lsn start_lsn, Lsn end_lsn);
   void finish_event();

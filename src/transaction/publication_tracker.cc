@@ -55,13 +55,9 @@ void PublicationTracker::track_publications() {
   if (std::exchange(state_.last_id, id) == id) {
     return;
   }
-  if (const auto version = database.get_cluster_version(); version >= kFormatVersion2) {
-    context_.get_write_state().add_keyless_write(
-        EntryType::kLaterPublications,
-        encode_publications(*visibility_.get_newest_catalog(), version));
-  } else {
-    state_.has_omitted_entry = true;
-  }
+  context_.get_write_state().add_keyless_write(
+      EntryType::kLaterPublications,
+      encode_publications(*visibility_.get_newest_catalog(), database.get_cluster_version()));
 }
 
 void PublicationTracker::track_publications(const catalog::Table& table,
@@ -75,22 +71,17 @@ void PublicationTracker::track_publications(const catalog::Table& table,
 
 void PublicationTracker::encode_first_entry(std::string& payload) const {
   const PublicationEvents& events = context_.get_primary_state().get_publication_events();
-  if (state_.first_id == 0 || !events.is_outdated(state_.first_id) || state_.has_omitted_entry) {
+  if (state_.first_id == 0 || !events.is_outdated(state_.first_id)) {
     return;
   }
   const FormatVersion version = context_.get_database().get_cluster_version();
   const std::string changes = encode_publications(
       state_.first_catalog ? *state_.first_catalog : visibility_.get_retained_catalog(), version);
   const bool has_later_slot = events.has_later_slot(state_.first_id);
-  // Version 2 has no entry that applies to some slots only, and version 1 has none at all.
-  if (version >= kFormatVersion3) {
-    encode_entry(
-        {.type = EntryType::kWritePublications,
-         .value = encode_write_publications({state_.first_write_lsn, has_later_slot, changes})},
-        payload);
-  } else if (version == kFormatVersion2 && !has_later_slot) {
-    encode_entry({.type = EntryType::kFirstPublications, .value = changes}, payload);
-  }
+  encode_entry(
+      {.type = EntryType::kWritePublications,
+       .value = encode_write_publications({state_.first_write_lsn, has_later_slot, changes})},
+      payload);
 }
 
 }  // namespace walshift::transaction

@@ -41,7 +41,6 @@ class PublicationTracker {
     uint64_t last_id = 0;
     Lsn first_write_lsn = kInvalidLsn;
     catalog::CatalogPtr first_catalog;  // Null if the retained catalog has `first_id`.
-    bool has_omitted_entry = false;     // The cluster version did not permit kLaterPublications.
   } state_;
 };
 

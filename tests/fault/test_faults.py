@@ -79,7 +79,6 @@ def test_maintenance_keeps_the_guarantees(walshift_binary):
     run_scenario(walshift_binary, "maintenance", "--count=1", "--warmup=1", "--max-write-gap=0")
 
 
-@pytest.mark.parametrize("release, workload", [("0.3.0", "--extended"), ("0.2.0", "--no-extended")])
-def test_upgrade_keeps_the_guarantees(walshift_binary, release, workload):
-    run_scenario(walshift_binary, "upgrade", f"--old-binary={get_release_binary(release)}",
-                 "--warmup=1", workload)
+def test_upgrade_keeps_the_guarantees(walshift_binary):
+    run_scenario(walshift_binary, "upgrade", f"--old-binary={get_release_binary()}", "--warmup=1",
+                 "--extended")

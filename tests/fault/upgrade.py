@@ -124,8 +124,7 @@ class Upgrade:
         saved_directory.rename(directory)
 
     def _get_cluster_versions(self):
-        # A binary of version 1 does not report it.
-        return {entry.get("cluster_version", 1) for entry in self._cluster.get_status().values()}
+        return {entry.get("cluster_version") for entry in self._cluster.get_status().values()}
 
     def _reseed_node(self, node, binary):
         def remove_first_segment():

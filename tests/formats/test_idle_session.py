@@ -1,4 +1,4 @@
-"""A session that has been idle since cluster version 1 moves once the version has risen.
+"""A cluster of release 0.1.0 starts after a stopped upgrade, and its sessions move.
 
 three_nodes.tar.xz has the directory of `cluster up --nodes 3 --base-port 5440` of release 0.1.0,
 without its logs. Its membership has fixed addresses, so the nodes need a network namespace.
@@ -20,16 +20,16 @@ def move_idle_session(binary, directory):
     cluster.nodes = [Node(cluster, status) for status in cluster.get_status().values()]
     with contextlib.ExitStack() as stack:
         stack.push(cluster)
-        # The version does not rise while a member is down.
+        # The absent member could still start release 0.3.0, but no older one.
         for node in cluster.nodes[:2]:
             launch_node(node)
         wait_until(lambda: cluster.run_command("force-election", "--accept-data-loss",
                                                check=False).returncode == 0, "the forced election")
         primary = cluster.get_primary()
         connection = stack.enter_context(contextlib.closing(primary.connect()))
-        assert connection.execute("SELECT walshift_cluster_version()").fetchone() == (1,)
+        assert connection.execute("SELECT walshift_cluster_version()").fetchone() == (3,)
         cluster.nodes[2].start()
-        wait_until(lambda: primary.fetch_value("SELECT walshift_cluster_version() > 1"))
+        wait_until(lambda: primary.fetch_value("SELECT walshift_cluster_version() > 3"))
         cluster.wait_for_recovery()
         cluster.switch_primary(cluster.get_standbys()[0])
         assert connection.execute("SELECT pg_is_in_recovery()").fetchone() == (False,)

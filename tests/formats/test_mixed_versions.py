@@ -74,13 +74,13 @@ def format_statement(name, node):
 
 @pytest.fixture(scope="module")
 def shared_primary(walshift_binary):
-    with run_cluster(get_release_binary("0.3.0"), 3, {}) as cluster:
+    with run_cluster(get_release_binary(), 3, {}) as cluster:
         yield start_upgrade(cluster, walshift_binary)
 
 
 @pytest.fixture
 def old_cluster():
-    with run_cluster(get_release_binary("0.3.0"), 3, {}) as cluster:
+    with run_cluster(get_release_binary(), 3, {}) as cluster:
         yield cluster
 
 

@@ -18,7 +18,7 @@ def write_rows_and_xids(node):
 
 
 def test_xid_snapshot_is_refused_until_every_member_is_upgraded(walshift_binary):
-    old_binary = get_release_binary("0.3.0")
+    old_binary = get_release_binary()
     with run_cluster(old_binary, 3, None) as cluster:
         old_primary, (first, second) = cluster.get_primary(), cluster.get_standbys()
         old_primary.execute("CREATE TABLE documents (body text)")

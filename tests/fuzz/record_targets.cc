@@ -151,7 +151,7 @@ void add_record_targets(Targets& targets) {
   Target& target = targets["peer_message"] = {parse_peer_message, {"m" + std::string(40, '\0')}};
   for (const consensus::Message& message : std::initializer_list<consensus::Message>{
            consensus::ProbeReply{}, consensus::VoteRequest{}, consensus::Heartbeat{}}) {
-    for (const FormatVersion version : {kFormatVersion1, kNewestFormatVersion}) {
+    for (const FormatVersion version : {kOldestPeerVersion, kNewestFormatVersion}) {
       consensus::encode_message(message, version, target.seeds.emplace_back("c"));
     }
   }

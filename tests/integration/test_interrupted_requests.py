@@ -8,7 +8,7 @@ import pytest
 from relay_support import RawSession, read_sql_states
 from slot_support import hold_injection_point
 from test_former_primaries import wait_for_sessions
-from test_link_failures import (BLOCKED_ROWS, INSERT, block_requests, get_old_binary, move_sessions,
+from test_link_failures import (BLOCKED_ROWS, INSERT, block_requests, move_sessions,
                                 wait_for_lock_wait)
 from test_session_resumption import start_proxied_gateway
 from test_wire_protocol import (SYNC, encode_bind, encode_execute, encode_message, encode_parse,
@@ -16,6 +16,7 @@ from test_wire_protocol import (SYNC, encode_bind, encode_execute, encode_messag
 
 from harness.gateway import start_gateway
 from harness.system import wait_until
+from tests.releases import get_release_binary
 
 NEXT_VALUE = "SELECT nextval('items_id_seq')"
 
@@ -91,7 +92,7 @@ def test_abort_of_the_primary_fails_the_request_of_an_old_gateway(start_cluster,
     cluster = start_cluster(3)
     primary = cluster.get_primary()
     with monkeypatch.context() as patch:
-        patch.setattr(cluster, "binary", get_old_binary())
+        patch.setattr(cluster, "binary", get_release_binary())
         session = RawSession(stack, stack.enter_context(start_gateway(cluster)))
     RawSession(stack, primary).exchange_messages("BEGIN; SELECT pg_advisory_xact_lock(1)")
     session.send_request(request := encode_statement("SELECT pg_advisory_xact_lock(1)") + SYNC)
@@ -107,7 +108,7 @@ def test_abort_of_the_primary_fails_the_pipeline_of_an_old_gateway(start_cluster
     primary = cluster.get_primary()
     primary.execute("CREATE TABLE items (id int)")
     with monkeypatch.context() as patch:
-        patch.setattr(cluster, "binary", get_old_binary())
+        patch.setattr(cluster, "binary", get_release_binary())
         proxy, gateway = start_proxied_gateway(stack, primary)
     RawSession(stack, primary).exchange_messages("BEGIN; SELECT pg_advisory_xact_lock(1)")
     blocked = "SELECT pg_advisory_xact_lock(1)"

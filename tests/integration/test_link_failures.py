@@ -3,6 +3,7 @@
 import contextlib
 import re
 import signal
+import socket
 import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -15,11 +16,9 @@ from test_tls import create_certificate
 from test_wire_protocol import (SYNC, encode_bind, encode_copy, encode_execute, encode_message,
                                 encode_parse, encode_query, encode_statement, join_message_types)
 
-from harness.cluster import Cluster, start_walshift
 from harness.gateway import start_gateway
 from harness.server import parse_lsn
 from harness.system import wait_until
-from tests.releases import get_release_binary
 
 INSERT = "INSERT INTO items VALUES (1)"
 READ_MODES = """SELECT current_setting('transaction_isolation'),
@@ -310,18 +309,9 @@ def test_canceled_begin_does_not_commit_its_pipeline(shared_node, proxy, gateway
     assert shared_node.execute("TABLE items") == []
 
 
-def get_old_binary():
-    return get_release_binary("0.2.0")
-
-
-@pytest.mark.parametrize("is_committed, is_gateway_old", [
-    (False, False), (True, False), (True, True)])
-def test_statement_keeps_the_types_that_its_client_knows(shared_node, proxy, stack, monkeypatch,
-                                                         is_committed, is_gateway_old):
-    with monkeypatch.context() as patch:
-        if is_gateway_old:
-            patch.setattr(shared_node.cluster, "binary", get_old_binary())
-        gateway = stack.enter_context(start_gateway(shared_node.cluster, [proxy.address]))
+@pytest.mark.parametrize("is_committed", [False, True])
+def test_statement_keeps_the_types_that_its_client_knows(shared_node, proxy, gateway, stack,
+                                                         is_committed):
     shared_node.execute("CREATE SCHEMA sales; CREATE TABLE sales.items (id real)")
     stack.callback(shared_node.execute, "DROP SCHEMA sales CASCADE")
     block_requests(stack, shared_node)
@@ -342,24 +332,6 @@ def test_statement_keeps_the_types_that_its_client_knows(shared_node, proxy, sta
     session.exchange_messages(encode_bind(struct.pack("!f", 7), statement="add", formats=[1])
                               + encode_execute() + SYNC)
     assert shared_node.execute("TABLE items") == [(7,)]
-
-
-def test_statement_that_an_old_node_has_described_is_not_parsed_again(walshift_binary, monkeypatch):
-    with contextlib.ExitStack() as stack:
-        cluster = stack.enter_context(start_walshift(get_old_binary()))
-        node = cluster.get_primary()
-        proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
-        with monkeypatch.context() as patch:
-            patch.setattr(cluster, "binary", walshift_binary)
-            gateway = stack.enter_context(start_gateway(cluster, [proxy.address]))
-        block_requests(stack, node)
-        session = RawSession(stack, gateway)
-        session.send_request(encode_parse("SELECT $1::real", "typed")
-                             + encode_message("D", b"S", "typed")
-                             + encode_statement(BLOCKED_ROWS) + SYNC)
-        session.stream.peek()
-        proxy.cut_link()
-        assert read_final_sql_states(session) == [b"08007"]
 
 
 @pytest.mark.parametrize("is_moved", [False, True])
@@ -441,50 +413,11 @@ def test_recovered_response_does_not_wait_for_a_table_lock(shared_node, proxy, g
         encode_execution("add") + encode_execution("read") + SYNC)) == b"2C2DDCZ"
 
 
-@pytest.fixture
-def upgraded_primary(walshift_binary, tmp_path, base_port, stack):
-    """A primary whose standby runs the previous release, with a proxy and a gateway."""
-    cluster = stack.enter_context(Cluster(get_old_binary(), tmp_path / "data", base_port, 2))
-    [node] = cluster.get_standbys()
-    cluster.binary = walshift_binary
-    node.restart()
-    cluster.wait_for_recovery()
-    if cluster.get_primary() is not node:
-        cluster.switch_primary(node)
-    node.execute("CREATE TABLE items (id int)")
-    proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
-    return node, proxy, stack.enter_context(start_gateway(cluster, [proxy.address]))
-
-
-def test_cancel_request_ends_the_lock_waits_of_a_recovery_in_an_upgrade(upgraded_primary, stack):
-    node, proxy, gateway = upgraded_primary
-    session, holder = lock_table_before_recovery(stack, node, proxy, gateway)
-    wait_for_lock_wait(node)
-    session.connection.cancel()
-    assert join_message_types(session.read_response()) == b"112CZ"
-    holder.execute("COMMIT")
-    assert join_message_types(session.exchange_messages(encode_execution("read") + SYNC)) == b"2DCZ"
-
-
-def test_recovery_in_an_upgrade_needs_the_settings_of_each_parse(upgraded_primary, stack):
-    node, proxy, gateway = upgraded_primary
-    node.execute("CREATE ROLE sales SUPERUSER")
-    insert = encode_statement(f"{INSERT} RETURNING timestamptz '2020-01-01 00:00'")
-    for row_count, (before, after, is_recovered) in enumerate([
-            ("SET LOCAL search_path = sales, public", "SHOW role", False),
-            ("SET LOCAL ROLE sales", "RESET ROLE", False),
-            ("RESET TimeZone", "SET TimeZone = 'Asia/Tokyo'", False),
-            ("SET TimeZone = 'Asia/Tokyo'", "SET LOCAL app.tenant = 1", True),
-            ("SET search_path = sales, public", "SHOW role", True)], 1):
-        session = RawSession(stack, gateway)
-        proxy.drops_output = True
-        session.send_request(encode_statement(before) + insert + encode_statement(after) + SYNC)
-        wait_until(lambda: len(node.execute("TABLE items")) == row_count, "the commit")
-        proxy.cut_link()
-        if is_recovered:
-            assert read_sql_states(session.read_response()) == []
-        else:
-            assert read_final_sql_states(session) == [b"08007"]
+def test_link_of_release_2_is_refused_with_the_upgrade_step(shared_node):
+    with socket.create_connection(("127.0.0.1", shared_node.port)) as link:
+        link.sendall(struct.pack("!I2sHB", 9, b"WL", 2, 0))
+        reply = link.makefile("rb").read()
+    assert reply.startswith(b"E") and b"upgrade that gateway to release 0.3.0" in reply
 
 
 def test_cancel_request_ends_when_the_node_has_handled_it(shared_node, gateway, stack):

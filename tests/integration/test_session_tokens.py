@@ -5,7 +5,7 @@ import contextlib
 import psycopg
 import pytest
 from relay_support import RawSession, find_last_token, read_sql_states
-from test_link_failures import INSERT, get_old_binary, move_sessions, read_final_sql_states
+from test_link_failures import INSERT, move_sessions, read_final_sql_states
 from test_session_resumption import start_proxied_gateway
 from test_tls import create_certificate
 from test_wire_protocol import encode_copy
@@ -13,6 +13,7 @@ from test_wire_protocol import encode_copy
 from harness.cluster import Cluster
 from harness.system import wait_until
 from tests.fault.testbed import ProcessFaults
+from tests.releases import get_release_binary
 
 TOKEN_LIFETIME_SECONDS = 300
 RENEWAL_INTERVAL_SECONDS = 60
@@ -86,7 +87,7 @@ def test_login_on_a_standby_needs_the_current_password(start_cluster, stack, use
 def test_tls_session_survives_the_switchover_of_an_upgrade(walshift_binary, tmp_path, base_port,
                                                            stack):
     settings = {**create_certificate(tmp_path), "require_ssl": "on"}
-    with Cluster(get_old_binary(), tmp_path / "data", base_port, 2, settings) as cluster:
+    with Cluster(get_release_binary(), tmp_path / "data", base_port, 2, settings) as cluster:
         primary, [standby] = cluster.get_primary(), cluster.get_standbys()
         cluster.binary = walshift_binary
         standby.restart()

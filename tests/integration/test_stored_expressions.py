@@ -2,15 +2,15 @@
 
 import psycopg
 import pytest
-from test_link_failures import get_old_binary
 
 from tests.conftest import run_cluster
 from tests.integration.slot_support import capture_sql_state
+from tests.releases import get_release_binary
 
 
 def test_index_on_a_constructed_vector_survives_the_upgrade(walshift_binary):
     expression = "(ARRAY[id, id + 1]::oidvector)[1]"
-    with run_cluster(get_old_binary(), 1, None) as cluster:
+    with run_cluster(get_release_binary(), 1, None) as cluster:
         [node] = cluster.nodes
         node.execute(f"CREATE TABLE items (id int CHECK ({expression} = id::oid))")
         node.execute(f"CREATE UNIQUE INDEX ON items (({expression})); INSERT INTO items VALUES (1)")
@@ -22,7 +22,7 @@ def test_index_on_a_constructed_vector_survives_the_upgrade(walshift_binary):
 
 
 def test_keys_and_predicates_of_vectors_survive_the_upgrade(walshift_binary):
-    with run_cluster(get_old_binary(), 1, None) as cluster:
+    with run_cluster(get_release_binary(), 1, None) as cluster:
         [node] = cluster.nodes
         insert = "INSERT INTO items VALUES (ARRAY[1, 2]::oidvector, 1)"
         node.execute("CREATE TABLE items (v oidvector PRIMARY KEY, id int)")
@@ -40,7 +40,7 @@ def test_keys_and_predicates_of_vectors_survive_the_upgrade(walshift_binary):
 def test_existing_constraints_match_a_constructed_vector(walshift_binary, type_name):
     value = f"ARRAY[1, 2]::{type_name}"
     insert = f"INSERT INTO items VALUES (1, {value})"
-    with run_cluster(get_old_binary(), 1, None) as cluster:
+    with run_cluster(get_release_binary(), 1, None) as cluster:
         [node] = cluster.nodes
         node.execute(f"CREATE TABLE items (id int, v {type_name} CHECK (v = {value}), key"
                      f" {type_name} UNIQUE); CREATE UNIQUE INDEX ON items (id) WHERE v = {value}")

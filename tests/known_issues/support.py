@@ -16,9 +16,6 @@ FIRST_LSN = 16 * MIB
 HUNG_DELAY_MS = 10**9
 # Writes more than one WAL segment.
 CREATE_FILLER = "CREATE TABLE filler AS SELECT repeat('x', 1000000) FROM generate_series(1, 20)"
-COUNT_INSERTS = ("SELECT count(*) FROM pg_logical_slot_peek_binary_changes('orders', NULL, NULL,"
-                 " 'proto_version', '1', 'publication_names', 'feed')"
-                 " WHERE get_byte(data, 0) = ascii('I')")
 # A user namespace gives other users the privileges for the remaining namespaces.
 UNSHARE = ["unshare", *(["--map-root-user"] if os.geteuid() else [])]
 

@@ -1,11 +1,11 @@
 """Open differences from PostgreSQL in locks, errors and results."""
 
 import pytest
-from test_link_failures import get_old_binary
 
 from tests.conftest import run_cluster
 from tests.integration.slot_support import SUCCESS, capture_sql_state
 from tests.known_issues.support import check_result, list_open_bugs, mark_open_bug
+from tests.releases import get_release_binary
 
 SCHEMA = """
     CREATE TABLE parents (id int PRIMARY KEY, code int UNIQUE, note text);
@@ -76,7 +76,7 @@ def test_unused_row_of_a_correlated_with_query_is_not_computed(node):
     ("UNIQUE", "23505", SUCCESS), ("CHECK (v = ARRAY[1, 2]::oidvector)", SUCCESS, "23514")])
 def test_existing_constraint_ignores_the_bound_of_a_vector(walshift_binary, constraint, expected,
                                                            known_failure):
-    with run_cluster(get_old_binary(), 1, None) as cluster:
+    with run_cluster(get_release_binary(), 1, None) as cluster:
         [node] = cluster.nodes
         node.execute(f"CREATE TABLE vectors (v oidvector {constraint})")
         cluster.binary = walshift_binary

@@ -39,7 +39,7 @@ bool DemotionPolicy::must_end(const SessionStatus& status) const {
   if (status.is_replication) {
     return status.may_hold_advisory_locks;
   }
-  return !status.can_move || node_.get_wal().get_cluster_version() < kFormatVersion2;
+  return !status.can_move;
 }
 
 bool DemotionPolicy::prepare_switchover() {

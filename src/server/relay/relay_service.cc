@@ -162,9 +162,7 @@ void RelayService::handle_writable_term_change() {
 }
 
 gateway::RelayContext& RelayService::start_relaying() {
-  if (node_.get_wal().get_cluster_version() >= kFormatVersion2) {
-    router_.start();
-  }
+  router_.start();
   return relay_context_;
 }
 
@@ -183,10 +181,6 @@ void RelayService::serve_link(protocol::Connection& connection,
                               const runtime::TlsContext* client_tls, TimePoint deadline,
                               runtime::HandshakeQueue::Entry& handshake,
                               const StreamAcceptor& accept_stream) {
-  if (node_.get_wal().get_cluster_version() < kFormatVersion2) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "relaying needs cluster version 2, which this node has not reached");
-  }
   const bool is_member = request.security == protocol::LinkSecurity::kMemberCertificate;
   // A link between hosts is encrypted even if the setting ssl is off, because it carries tokens.
   accept_link(connection, request,

@@ -46,9 +46,6 @@ gateway::LinkStream& ResumeReporter::get_stream() {
 }
 
 void ResumeReporter::report_sequence_changes() {
-  if (get_stream().get_version() < kFormatVersion3) {
-    return;
-  }
   session_.get_connection().set_flush_callback(
       [this, reported_values = export_sequences(session_)]() mutable {
         if (std::string values = export_sequences(session_); values != reported_values) {
@@ -139,8 +136,6 @@ void ResumeReporter::write_point(gateway::ResumePoint& point) {
   point_flush_count_ = session_.get_connection().get_flush_count() + 1;
   has_announced_side_effect_ = false;
   statement_types_size_ = 0;
-  unsent_statement_types_.clear();
-  parse_settings_.clear();
 }
 
 void ResumeReporter::write_resume_point(bool is_skipping_until_sync) {
@@ -172,8 +167,7 @@ void ResumeReporter::mark_irrevocable() {
 }
 
 void ResumeReporter::check_slot_name(std::string_view slot_name) {
-  if (attachment_.get_identity().has_gateway || get_stream().get_version() < kFormatVersion3 ||
-      find_slot_scope(session_.get_node(), slot_name)) {
+  if (!attachment_.get_identity().is_direct || find_slot_scope(session_.get_node(), slot_name)) {
     return;
   }
   protocol::MessageWriter(session_.get_connection().get_output(),
@@ -182,48 +176,12 @@ void ResumeReporter::check_slot_name(std::string_view slot_name) {
   wait_for_relay();
 }
 
-void ResumeReporter::record_parse_settings(std::string_view statement_name) {
-  const auto record_setting = [this](Setting setting) {
-    const std::string& text = session_.get_settings().get_text(setting);
-    if (auto& value = parse_settings_.try_emplace(setting, text).first->second; value != text) {
-      value.reset();
-    }
-  };
-  const PreparedStatementPtr statement = session_.get_statements().load_statement(statement_name);
-  if (!statement->get_parameter_types().empty() || statement->find_result_columns() != nullptr) {
-    record_setting(Setting::kSearchPath);
-    record_setting(Setting::kRole);  // For "$user" in the path.
-  }
-  if (statement->get_literal_settings().zone) {
-    record_setting(Setting::kTimeZone);
-  }
-}
-
-// A recovery repeats each Parse with the committed settings, unless its types are logged.
-bool ResumeReporter::keeps_parse_settings() const {
-  const Settings& settings = session_.get_settings();
-  const auto& values = settings.get_overrides().session_values;
-  return std::ranges::all_of(parse_settings_, [&](const auto& entry) {
-    const auto value = values.find(entry.first);
-    return entry.second ==
-           (value != values.end() ? value->second : settings.get_default(entry.first)).text;
-  });
-}
-
 void ResumeReporter::write_statement_types(std::string_view statement_name) {
-  if (session_.get_node().get_wal().get_cluster_version() < kFormatVersion3) {
-    return record_parse_settings(statement_name);
-  }
-  std::string message;
-  protocol::MessageWriter(message, protocol::BackendType::kStatementTypes)
-      .write_bytes(session_.get_statements().export_types(statement_name));
-  protocol::Connection& connection = session_.get_connection();
-  if (get_stream().get_version() >= kFormatVersion3) {
-    connection.get_output() += message;
-    statement_types_size_ += message.size();
-  } else if (connection.get_flush_count() == point_flush_count_) {
-    unsent_statement_types_[connection.get_output().size()] = std::move(message);
-  }
+  std::string& output = session_.get_connection().get_output();
+  const size_t old_size = output.size();
+  const std::string types = session_.get_statements().export_types(statement_name);
+  protocol::MessageWriter(output, protocol::BackendType::kStatementTypes).write_bytes(types);
+  statement_types_size_ += output.size() - old_size;
 }
 
 void ResumeReporter::expect_commit(std::string_view command_tag, bool ends_request) {
@@ -237,12 +195,9 @@ std::string ResumeReporter::make_commit_tag() {
   CommitTag tag{attachment_.get_identity().session_id, connection.get_input_offset()};
   if (commit_offset_ == tag.input_offset && connection.get_flush_count() == point_flush_count_ &&
       connection.get_output().size() <= kMaxLoggedResponseSize + statement_types_size_ &&
-      session_.can_move() && keeps_parse_settings()) {
+      session_.can_move()) {
     tag.response = {point_offset_, connection.get_output(), commit_ends_request_,
                     list_changed_variables(/*is_committing=*/true)};
-    for (const auto& [offset, message] : unsent_statement_types_) {
-      tag.response->output.insert(offset, message);
-    }
     if (!command_tag_.empty()) {
       protocol::write_command_complete(tag.response->output, command_tag_);
     }

@@ -64,8 +64,6 @@ class ResumeReporter final : public SessionRelay {
   void write_token();
   void write_point(gateway::ResumePoint& point);
   gateway::SessionState list_changed_variables(bool is_committing);
-  void record_parse_settings(std::string_view statement_name);
-  bool keeps_parse_settings() const;
 
   Session& session_;
   TokenAuthority::Attachment& attachment_;
@@ -80,12 +78,6 @@ class ResumeReporter final : public SessionRelay {
   uint64_t settings_version_ = 0;
   gateway::SessionState variables_;
   size_t statement_types_size_ = 0;  // Of the output since then, which the client does not get.
-  // On a link of version 2, only a commit tag gets these messages. The keys are offsets in the
-  // output.
-  std::map<size_t, std::string, std::greater<>> unsent_statement_types_;
-  // Before cluster version 3, the values on which the Parse messages since then have depended, or
-  // nullopt if those differ.
-  std::map<Setting, std::optional<std::string>> parse_settings_;
   bool has_announced_side_effect_ = false;
 
   // The arguments of expect_commit, for the message that ends at commit_offset_.

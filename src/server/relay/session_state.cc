@@ -11,7 +11,7 @@ namespace {
 constexpr char kSettingsKey = 's';
 constexpr char kSequencesKey = 'q';
 constexpr char kStatementKey = 'p';
-constexpr char kModesKey = 't';  // From cluster version 3.
+constexpr char kModesKey = 't';
 
 constexpr std::string_view kUnknownModes = "?";
 
@@ -63,8 +63,7 @@ gateway::SessionState export_variables(Session& session, bool includes_settings,
   state[{kSequencesKey}] = export_sequences(session);
   // The modes outlast their block, so that the next block with the same modes sends nothing.
   if (const TransactionBlock& block = session.get_transaction_block();
-      block.is_explicit() && !is_committing &&
-      session.get_node().get_wal().get_cluster_version() >= kFormatVersion3) {
+      block.is_explicit() && !is_committing) {
     const std::optional<TransactionModes> modes = block.find_chained_modes();
     state[{kModesKey}] = modes ? encode_modes(*modes) : std::string(kUnknownModes);
   }

@@ -25,7 +25,7 @@ void export_statements(
     Session& session, absl::FunctionRef<void(const std::string& key, std::string value)> set_value);
 
 // Checks `state` as if the client had sent it, because a relay can change it. Returns the modes of
-// the last transaction block, which `state` lacks before cluster version 3.
+// the last transaction block, if there was one.
 std::optional<TransactionModes> import_state(Session& session, const gateway::SessionState& state);
 
 }  // namespace walshift::server

@@ -62,7 +62,7 @@ bool TokenAuthority::is_signature_valid(std::string_view signature, std::string_
 std::string TokenAuthority::sign_token(SessionIdentity identity, WallTime now) const {
   identity.expiry_time = now + kTokenLifetime / 1us;
   const std::string contents =
-      codec::encode(identity, std::max(callbacks_.get_cluster_version(), kFormatVersion2));
+      codec::encode(identity, std::max(callbacks_.get_cluster_version(), kOldestPeerVersion));
   return compute_hmac_sha256(derive_signing_key(), contents) + contents;
 }
 

@@ -26,17 +26,15 @@ struct SessionIdentity {
   runtime::Address client_address;
   int32_t cancel_process_id = 0;
   std::string cancel_key;
-  // Tokens have these from cluster version 3.
   std::string password_digest;  // Of the login's password, until a primary confirms the login.
   bool is_direct = false;       // The client is connected to a node, not to a gateway.
   bool is_direct_encrypted = false;
-  bool has_gateway = false;  // Like is_direct, it is false if a token of version 2 has lost it.
+  bool has_gateway = false;  // The negation of is_direct, which release 0.3.0 reads.
 
   auto get_fields() {
     return std::tie(session_id, generation, term, expiry_time, user_oid, is_replication,
                     client_address.host, client_address.port, cancel_process_id, cancel_key,
-                    codec::kSinceVersion3, password_digest, is_direct, is_direct_encrypted,
-                    has_gateway);
+                    password_digest, is_direct, is_direct_encrypted, has_gateway);
   }
 };
 

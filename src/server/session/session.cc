@@ -52,7 +52,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
     confirm_login();
   }
   refresh_settings();
-  status_.can_move = has_movable_state();
+  status_.can_move = can_move();
   server_.sessions.add_session(status_, get_node().get_node_id(),
                                settings_.get_number(Setting::kMaxConnections));
   count_activity(Activity::kSessions);
@@ -151,10 +151,6 @@ void Session::record_slot_name(std::string_view slot_name) {
 }
 
 bool Session::can_move() const {
-  return has_movable_state() && get_node().get_wal().get_cluster_version() >= kFormatVersion2;
-}
-
-bool Session::has_movable_state() const {
   const auto is_own_slot = [this](const slot::Slot& slot) {
     return slot.is_temporary &&
            slot.owner == slot::SessionId{get_node().get_node_id(), status_.process_id};
@@ -248,8 +244,7 @@ void Session::begin_statement() {
     status_.can_move = false;
   }
   // On a former primary, a session that can move must still be able to end its transaction.
-  if (status_.primary_term == 0 || !status_.can_move ||
-      get_node().get_wal().get_cluster_version() < kFormatVersion2) {
+  if (status_.primary_term == 0 || !status_.can_move) {
     refresh_primary_term();
   }
 }
@@ -485,7 +480,7 @@ void Session::send_ready_for_query() {
   status_.task->yield_to_batch();
   connection_.flush();
   connection_.shrink_buffers();
-  if (status_.can_move != has_movable_state()) [[unlikely]] {
+  if (status_.can_move != can_move()) [[unlikely]] {
     status_.can_move = !status_.can_move;
     if (!status_.can_move) {
       refresh_primary_term();  // A demotion during the request has not ended this session.

@@ -137,8 +137,6 @@ class Session final : public sql::SessionContext {
 
   // Returns whether another node could continue the session after its transaction.
   bool can_move() const;
-  // Like can_move, but ignores the cluster version.
-  bool has_movable_state() const;
   // Another node lacks a local slot, or has a different one of the same name. Call it
   // before using one. Throws a fatal 57P01 if the client is connected to another node.
   void record_local_slot();

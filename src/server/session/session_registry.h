@@ -54,7 +54,7 @@ struct SessionStatus {
   std::atomic<Term> primary_term = 0;
   // From the first message of a transaction until its end. See DemotionPolicy.
   std::atomic<bool> is_admitted = false;
-  std::atomic<bool> can_move = false;  // Session::has_movable_state at the last ReadyForQuery.
+  std::atomic<bool> can_move = false;  // Session::can_move at the last ReadyForQuery.
   // From an acquisition until a ReadyForQuery outside a transaction and without session locks.
   std::atomic<bool> may_hold_advisory_locks = false;
   std::atomic<uint64_t> relay_session_id = 0;  // The ID in the tokens of a relayed session.

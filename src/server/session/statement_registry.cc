@@ -18,12 +18,10 @@ constexpr size_t kPortalOverhead = size_t{8} << 10;
 
 // The first byte of an exported statement.
 enum class ExportKind : uint8_t {
-  kText,  // The text and the parameter types.
-  kSavedPlan,
-  kDescribedText,  // From cluster version 3: the fields of kSavedPlan, for any other statement.
+  kSavedPlan = 1,
+  kDescribedText,  // The fields of kSavedPlan, for any other statement.
 };
 
-// `bytes` is of kind kSavedPlan or kDescribedText.
 std::string replace_exported_text(std::string_view bytes, std::string_view text) {
   protocol::MessageReader reader(bytes);
   std::string result;
@@ -129,12 +127,9 @@ std::string StatementRegistry::export_statement(std::string_view name) const {
   }
   std::string bytes;
   ByteWriter writer(bytes);
-  ExportKind kind = ExportKind::kSavedPlan;
-  if (entry.statement && !can_save(*entry.statement)) {
-    kind = session_.get_node().get_wal().get_cluster_version() >= kFormatVersion3
-               ? ExportKind::kDescribedText
-               : ExportKind::kText;
-  }
+  const ExportKind kind = entry.statement && !can_save(*entry.statement)
+                              ? ExportKind::kDescribedText
+                              : ExportKind::kSavedPlan;
   writer.write_fixed(kind);
   if (kind == ExportKind::kDescribedText) {
     writer.write_fixed(compute_column_checksum(*entry.statement));
@@ -183,31 +178,14 @@ void StatementRegistry::add_typed_statement(std::string_view name, std::string_v
   record_change(name);
 }
 
-void StatementRegistry::add_unprepared_statement(std::string_view name, std::string_view text,
-                                                 std::span<const Oid> parameter_oids,
-                                                 UtilityFinder find_utility) {
-  std::string bytes;
-  ByteWriter writer(bytes);
-  writer.write_fixed(ExportKind::kText);
-  writer.write_string(text);
-  for (const Oid oid : parameter_oids) {
-    writer.write_varint(oid);
-  }
-  import_statement(std::string(name), bytes, find_utility);
-  record_change(name);
-}
-
 PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_view bytes) {
   // Preparing an EXECUTE loads the statement that it names.
   const absl::Cleanup restore_depth = [this] { --import_depth_; };
   check_execute_depth(++import_depth_);
   protocol::MessageReader reader(bytes);
-  std::optional<uint64_t> column_checksum;
-  sql::LiteralSettings literal_settings;
-  if (reader.read_fixed<ExportKind>() == ExportKind::kDescribedText) {
-    column_checksum = reader.read_fixed<uint64_t>();
-    literal_settings = sql::decode_literal_settings(reader.read_string());
-  }
+  reader.read_fixed<ExportKind>();
+  const auto column_checksum = reader.read_fixed<uint64_t>();
+  const sql::LiteralSettings literal_settings = sql::decode_literal_settings(reader.read_string());
   session_.begin_statement();
   std::vector<sql::Statement> parsed = session_.parse_statements(reader.read_string());
   std::vector<Oid> parameter_oids;
@@ -221,7 +199,7 @@ PreparedStatementPtr StatementRegistry::prepare_imported_statement(std::string_v
   auto statement = std::make_shared<PreparedStatement>(session_, std::move(parsed[0]),
                                                        parameter_oids, utility, literal_settings);
   // A table may have changed, or the cursor or statement that FETCH or EXECUTE names.
-  if (column_checksum && *column_checksum != compute_column_checksum(*statement)) {
+  if (column_checksum != compute_column_checksum(*statement)) {
     sql::throw_changed_columns();
   }
   return statement;

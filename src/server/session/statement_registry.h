@@ -50,16 +50,13 @@ class StatementRegistry {
   void import_statement(const std::string& name, std::string_view bytes,
                         UtilityFinder find_utility);
 
-  // Like export_statement, without the text, for a statement that was just added. Needs cluster
-  // version 3.
+  // Like export_statement, without the text, for a statement that was just added.
   std::string export_types(std::string_view name) const;
 
-  // Both add a statement that is prepared when it is first used. With the first, it keeps its
+  // Adds a statement that is prepared when it is first used. It keeps its
   // parameter types and its LiteralSettings, and gets 0A000 if its result columns have changed.
   void add_typed_statement(std::string_view name, std::string_view text,
                            std::string_view exported_types, UtilityFinder find_utility);
-  void add_unprepared_statement(std::string_view name, std::string_view text,
-                                std::span<const Oid> parameter_oids, UtilityFinder find_utility);
 
   // Call it when `statement` has replaced its plan.
   void record_new_plan(const PreparedStatement& statement);

@@ -30,19 +30,6 @@ RelationKind get_relation_kind(const catalog::Relation& relation) {
   return relation.is_table() ? RelationKind::kTable : RelationKind::kIndex;
 }
 
-// A view derives its collations from its query, and the type `name` implies its own.
-void check_collations_storable(const catalog::Table& table, FormatVersion cluster_version) {
-  for (const catalog::Column& column : table.columns) {
-    if (cluster_version < kFormatVersion2 && column.collation != types::Collation::kDefault &&
-        types::get_scalar_type(column.type.oid) != types::kName && !table.is_view()) {
-      throw Error(sql_state::kFeatureNotSupported,
-                  "cannot store the collation of column \"{}\" while a node runs release 0.1.0",
-                  column.name)
-          .with_hint("Declare it when the upgrade is complete.");
-    }
-  }
-}
-
 }  // namespace
 
 const catalog::Catalog& Context::get_catalog() {
@@ -66,8 +53,7 @@ BindEnvironment Context::make_bind_environment() {
 
 void Context::lock_character_rules() {
   const auto is_new_catalog = [&] { return get_catalog().get_version() == 0; };
-  if (is_new_catalog() &&
-      get_transaction().get_database().get_cluster_version() >= kFormatVersion2) {
+  if (is_new_catalog()) {
     get_transaction().get_object_locker().lock_object(kCharacterRulesLockId, LockMode::kShare);
     enables_unicode_rules_ = is_new_catalog();
   }
@@ -83,7 +69,6 @@ void Context::apply_change(const catalog::Change& change) {
   }
   check_stored_sql_version(change, *this);
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
-    check_collations_storable(**table, get_transaction().get_database().get_cluster_version());
     check_reservable_columns(**table);
     lock_used_types(**table, *this);
     lock_used_extensions(**table, *this);

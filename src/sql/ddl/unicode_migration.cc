@@ -59,8 +59,7 @@ class Migration {
         const catalog::Index* index = table != nullptr ? table->find_index(candidate.oid) : nullptr;
         if (index != nullptr && !transaction_.get_schema_writer().verify_index(*table, *index)) {
           outdated_index_oids_.insert(index->oid);
-        } else if (index != nullptr &&
-                   transaction_.get_database().get_cluster_version() >= kFormatVersion3) {
+        } else if (index != nullptr) {
           transaction_.commit_and_restart();  // A lock upgrade could deadlock with DDL.
           mark_index_verified(*table, index->oid);
         }

@@ -11,7 +11,7 @@ namespace walshift::sql::ddl {
 // mode, so that the change misses no index or constraint.
 inline constexpr uint64_t kCharacterRulesLockId = (uint64_t{1} << 32) + 1;
 
-// Makes Catalog::has_unicode_rules true. Needs cluster version 2.
+// Makes Catalog::has_unicode_rules true.
 void enable_unicode_rules(transaction::Transaction& transaction);
 
 // Rebuilds the indexes and validates the checks that depend on the rules, and commits them together

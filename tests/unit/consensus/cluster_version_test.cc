@@ -5,11 +5,11 @@
 namespace walshift::consensus {
 namespace {
 
-// Node 4 runs a binary of version 1.
+// Node 4 runs the previous release.
 class ClusterVersionTest : public testing::Test {
  protected:
   void SetUp() override {
-    restart_with_version(4, kFormatVersion1);
+    restart_with_version(4, kOldestPeerVersion);
     ASSERT_TRUE(cluster.run_until_commit(5s));
   }
 
@@ -36,25 +36,25 @@ TEST(NewClusterTest, LogsTheNewestVersionRightAfterItsFirstTermStart) {
 }
 
 TEST_F(ClusterVersionTest, RisesOnceEveryMemberSupportsIt) {
-  EXPECT_EQ(run_and_get_version(), kFormatVersion1);
+  EXPECT_EQ(run_and_get_version(), kOldestPeerVersion);
   restart_with_version(4, kNewestFormatVersion);
   EXPECT_EQ(run_and_get_version(), kNewestFormatVersion);
   cluster.crash_node(cluster.find_primary());
   ASSERT_TRUE(cluster.run_until_commit(5s));
-  EXPECT_EQ(cluster.get_node(cluster.find_primary()).disk.cluster_versions.size(), 1);
+  EXPECT_EQ(cluster.get_node(cluster.find_primary()).disk.cluster_versions.size(), 2);
 }
 
 TEST_F(ClusterVersionTest, WaitsForAnAbsentMemberThatMayHaveBeenDowngraded) {
   cluster.crash_node(3);
   restart_with_version(4, kNewestFormatVersion);
-  EXPECT_EQ(run_and_get_version(), kFormatVersion1);
+  EXPECT_EQ(run_and_get_version(), kOldestPeerVersion);
   cluster.start_node(3);
   EXPECT_EQ(run_and_get_version(), kNewestFormatVersion);
 }
 
 TEST_F(ClusterVersionTest, RisesWhenTheOlderMemberIsRemoved) {
   cluster.crash_node(4);
-  EXPECT_EQ(run_and_get_version(), kFormatVersion1);
+  EXPECT_EQ(run_and_get_version(), kOldestPeerVersion);
   ASSERT_TRUE(cluster.remove_member(cluster.find_primary(), 4));
   EXPECT_EQ(run_and_get_version(), kNewestFormatVersion);
 }

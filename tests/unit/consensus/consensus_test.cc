@@ -19,7 +19,7 @@ TEST(MessageTest, ColdCachesAreReportedFromVersion4) {
 TEST(MessageTest, RejectsMalformedInput) {
   Heartbeat heartbeat{.term = 3, .durable_lsns = {1, 2}};
   heartbeat.history.add_term(3, 100);
-  for (const FormatVersion version : {kFormatVersion1, kNewestFormatVersion}) {
+  for (const FormatVersion version : {kOldestPeerVersion, kNewestFormatVersion}) {
     std::string bytes;
     encode_message(heartbeat, version, bytes);
     EXPECT_EQ(std::get<Heartbeat>(decode_message(bytes)).history, heartbeat.history);

@@ -53,18 +53,20 @@ class ChannelTest : public testing::Test {
     });
   }
 
-  // Speaks the handshake of version 1, whose hello ends with the nonce.
-  SqlState connect_with_version_1() {
+  SqlState connect_with_version(FormatVersion version, FormatVersion cluster_version) {
     return run_handshake([&] {
       std::string hello = "WALSHIFT";
       ByteWriter writer(hello);
-      writer.write_fixed(kFormatVersion1);
+      writer.write_fixed(cluster_version);
       writer.write_fixed(client_options.system_identifier);
       writer.write_fixed(client_options.node_id);
       writer.write_fixed(server_options.node_id);
       writer.write_fixed(Incarnation{22});
       writer.write_fixed(ChannelPurpose::kControl);
       hello.append(32, 'n');
+      if (version != kFormatVersion1) {
+        writer.write_fixed(version);
+      }
       std::string frames;
       append_frame(frames, hello);
       runtime::Socket socket = runtime::Socket::connect(loop, address, kNoDeadline);
@@ -96,14 +98,27 @@ TEST_F(ChannelTest, NegotiatesTheNewestVersionWithAMemberThatLacksTheClusterVers
   EXPECT_EQ(negotiated_version, kNewestFormatVersion);
 }
 
-TEST_F(ChannelTest, AcceptsVersion1) {
-  EXPECT_EQ(connect_with_version_1(), sql_state::kSuccessfulCompletion);
-  EXPECT_EQ(negotiated_version, kFormatVersion1);
+TEST_F(ChannelTest, AcceptsThePreviousRelease) {
+  EXPECT_EQ(connect_with_version(kFormatVersion3, kFormatVersion3),
+            sql_state::kSuccessfulCompletion);
+  EXPECT_EQ(negotiated_version, kFormatVersion3);
+}
+
+TEST_F(ChannelTest, RefusesVersion1) {
+  EXPECT_EQ(connect_with_version(kFormatVersion1, kFormatVersion1), sql_state::kProtocolViolation);
+}
+
+TEST_F(ChannelTest, RefusesVersion2) {
+  EXPECT_EQ(connect_with_version(kFormatVersion2, kFormatVersion2), sql_state::kProtocolViolation);
+}
+
+TEST_F(ChannelTest, RefusesThePreviousReleaseDuringItsOwnUpgrade) {
+  EXPECT_EQ(connect_with_version(kFormatVersion3, kFormatVersion2), sql_state::kProtocolViolation);
 }
 
 TEST_F(ChannelTest, RefusesAVersionBelowTheClusterVersion) {
-  server_options.get_cluster_version = [] { return kFormatVersion2; };
-  EXPECT_EQ(connect_with_version_1(), sql_state::kProtocolViolation);
+  server_options.get_cluster_version = [] { return kFormatVersion4; };
+  EXPECT_EQ(connect_with_version(kFormatVersion3, kFormatVersion3), sql_state::kProtocolViolation);
 }
 
 TEST_F(ChannelTest, SendsNothingOnceTheClusterVersionExceedsItsOwn) {

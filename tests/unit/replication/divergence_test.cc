@@ -82,21 +82,12 @@ TEST_F(ClusterTest, WitnessProvesNothingAboutADirectoryThatRelease1MayHaveUsed) 
   wal::Wal wal({.directory = directory.get_path() / "wal"});
   wal.get_flush_watermark().wait_for(wal.begin_term(1).end_lsn);
   const auto reopen_witness = [&] {
-    install_seed(options.directory);
     return std::exchange(WitnessFile(options, wal).get_witness().is_complete, true);
   };
   EXPECT_FALSE(reopen_witness());
-  EXPECT_TRUE(reopen_witness());
-
-  std::filesystem::remove_all(options.directory / "seed.export");  // As release 0.1.0 does.
   EXPECT_FALSE(reopen_witness());
+  wal.get_flush_watermark().wait_for(wal.append_cluster_version(kOldestPeerVersion, 1).end_lsn);
   EXPECT_TRUE(reopen_witness());
-
-  const Path copy = directory.get_path() / "copy";
-  std::this_thread::sleep_for(20ms);  // Exceeds the granularity of ctime.
-  std::filesystem::rename(options.directory, copy);
-  std::filesystem::copy(copy, options.directory, std::filesystem::copy_options::recursive);
-  EXPECT_FALSE(reopen_witness());
 }
 
 TEST(RecordValidationTest, RejectsRecordsThatWouldCorruptTheTermHistory) {

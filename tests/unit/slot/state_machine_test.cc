@@ -41,7 +41,6 @@ class StateMachineTest : public testing::Test, private Environment {
 
   Environment& environment_ = *this;
   std::optional<StateMachine> machine_{std::in_place, 1, 1, environment_};
-  std::vector<Command> logged_commands_;
 
  private:
   void apply_records() {
@@ -59,7 +58,6 @@ class StateMachineTest : public testing::Test, private Environment {
   }
 
   std::optional<Lsn> append_slot_record(Term, std::string_view payload) override {
-    logged_commands_.push_back(decode_command(payload));
     unapplied_records_.emplace_back([this, payload = std::string(payload)](Lsn end_lsn) {
       machine_->apply_slot_record(payload, end_lsn - 1, end_lsn);
     });
@@ -140,18 +138,6 @@ TEST_F(StateMachineTest, LocalSlotFromAfterALossAtVersion1SurvivesARestart) {
   restart_node(machine_->begin_local_save());
   EXPECT_EQ(get_invalidation(Scope::kLocal, "a"), Invalidation::kRestored);
   EXPECT_EQ(get_invalidation(Scope::kLocal, "b"), Invalidation::kNone);
-}
-
-TEST_F(StateMachineTest, LossAtVersion1IsLoggedBeforeOtherCommands) {
-  start_term(1);
-  create_slot(Scope::kCluster, "a");
-  SlotSet version_1_slots = machine_->get_slot_set(Scope::kCluster);
-  restart_node(std::nullopt);
-  logged_commands_.clear();
-  start_term(kForcedTerm);
-  version_1_slots.apply_command(logged_commands_.at(0), {});
-  EXPECT_EQ(version_1_slots.find_slot("a")->invalidation, Invalidation::kRestored);
-  EXPECT_EQ(get_invalidation(Scope::kCluster, "a"), Invalidation::kRestored);
 }
 
 }  // namespace

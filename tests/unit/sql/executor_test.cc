@@ -239,20 +239,5 @@ TEST_F(ExecutorTest, SharesPlanBetweenStatementsThatDifferInLiterals) {
   EXPECT_FALSE(engine.prepare_template("SELECT * FROM t WHERE id = 'x'", session));
 }
 
-using FirstFormatTest = SqlFixture;
-
-TEST_F(FirstFormatTest, RefusesACollationThatItCannotStore) {
-  ASSERT_LT(database->get_cluster_version(), kFormatVersion2);
-  execute_sql("CREATE TABLE codes (code text, label name)");
-  for (const char* statement : {R"(CREATE TABLE copies (code text COLLATE "C"))",
-                                R"(CREATE TABLE copies AS SELECT code COLLATE "C" FROM codes)",
-                                R"(ALTER TABLE codes ADD note text COLLATE "POSIX")",
-                                R"(ALTER TABLE codes ALTER code TYPE text COLLATE "C")"}) {
-    EXPECT_EQ(session.capture_state(statement), "0A000") << statement;
-  }
-  execute_sql("CREATE TABLE copies AS TABLE codes");
-  execute_sql(R"(CREATE VIEW ascii_codes AS SELECT code COLLATE "C" FROM codes)");
-}
-
 }  // namespace
 }  // namespace walshift::sql

@@ -74,7 +74,10 @@ class DatabaseFixture : public testing::Test {
 
   void start_next_term() {
     wal.end_term();
-    const Lsn lsn = wal.begin_term(++term).end_lsn;
+    Lsn lsn = wal.begin_term(++term).end_lsn;
+    if (wal.get_cluster_version() < kOldestPeerVersion) {
+      lsn = wal.append_cluster_version(kOldestPeerVersion, term).end_lsn;
+    }
     is_apply_paused = false;
     database->get_applied_watermark().wait_for(lsn);
   }

@@ -18,7 +18,7 @@ class XidTrackerTest : public DatabaseFixture {
 };
 
 TEST_F(XidTrackerTest, DiscardsSnapshotThatAnOlderReleaseMayHaveOutdated) {
-  ASSERT_EQ(wal.get_cluster_version(), kFormatVersion1);
+  ASSERT_EQ(wal.get_cluster_version(), kOldestPeerVersion);
   EXPECT_EQ(capture_snapshot_state(), sql_state::kSuccessfulCompletion);
   reopen_in_same_term();
   EXPECT_EQ(capture_snapshot_state(), sql_state::kObjectNotInPrerequisiteState);
