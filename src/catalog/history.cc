@@ -34,6 +34,7 @@ History::History() { reset_entries(kInvalidLsn, Catalog::create_initial()); }
 
 void History::reset_entries(Lsn end_lsn, CatalogPtr catalog) {
   const LockGuard lock(mutex_);
+  ++version_;
   end_lsns_ = {end_lsn};
   catalogs_ = {{end_lsn, catalog}};
   owned_catalogs_ = {{end_lsn, std::move(catalog)}};
@@ -41,6 +42,7 @@ void History::reset_entries(Lsn end_lsn, CatalogPtr catalog) {
 
 void History::add_catalog(Lsn end_lsn, CatalogPtr catalog) {
   const LockGuard lock(mutex_);
+  ++version_;
   if (end_lsn > end_lsns_.back()) {
     end_lsns_.push_back(end_lsn);
   }
@@ -62,6 +64,12 @@ void History::remove_expired_catalogs_unlocked() const {
 }
 
 CatalogPtr History::get_catalog_at(Lsn lsn) const { return get_entry_at(lsn).second; }
+
+Lsn History::find_next_change_lsn(Lsn lsn) const {
+  const LockGuard lock(mutex_);
+  const auto next = std::ranges::upper_bound(end_lsns_, lsn);
+  return next == end_lsns_.end() ? kMaxLsn : *next;
+}
 
 Lsn History::get_oldest_lsn() const {
   const LockGuard lock(mutex_);

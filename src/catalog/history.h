@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
@@ -37,6 +38,11 @@ class History {
   // starts from the latest earlier catalog that is still in use.
   CatalogPtr get_catalog_at(Lsn lsn) const;
 
+  // A reader can keep a result of get_catalog_at up to the next change, which is kMaxLsn for the
+  // latest catalog, while the lock-free version stays the same.
+  Lsn find_next_change_lsn(Lsn lsn) const;
+  uint64_t get_version() const { return version_; }
+
   // Does the slow part of a discard_before(lsn) that follows soon.
   void prepare_discard(Lsn lsn) const;
 
@@ -58,6 +64,7 @@ class History {
   void remove_expired_catalogs_unlocked() const REQUIRES(mutex_);
 
   ChangeReader read_changes_;
+  std::atomic<uint64_t> version_ = 0;
   mutable Mutex mutex_;
   std::deque<Lsn> end_lsns_ GUARDED_BY(mutex_);                  // Of all entries, ascending.
   std::map<Lsn, CatalogPtr> owned_catalogs_ GUARDED_BY(mutex_);  // Always includes the oldest.

@@ -26,7 +26,7 @@ void BackfillWriter::write_request(const wal::Record& record, slot::Command comm
     commit_transaction();
   }
   const catalog::Table* table = state_.catalog->find_table(command.backfill_request.table_oid);
-  if (!output.has_chunk || !plugin_.is_table_selected(*table)) {
+  if (!output.has_chunk || plugin_.get_row_selection(*table) == RowSelection::kNone) {
     if (rows_ && rows_->get_last_chunk_lsn() <= record.end_lsn) {
       rows_.reset();
     }
@@ -37,7 +37,7 @@ void BackfillWriter::write_request(const wal::Record& record, slot::Command comm
   table_ = table;
   has_begun_ = false;
   // The error of a row filter must precede the Begin.
-  state_.is_dry_run = plugin_.can_filter_fail(/*changes_catalog=*/false);
+  state_.is_dry_run = plugin_.get_row_selection(*table) == RowSelection::kFiltered;
   if (!rows_ || !rows_->has_chunk(chunk_, record.end_lsn)) {
     rows_.emplace(environment, chunk_, record.end_lsn);
     is_pass_complete_ = false;
@@ -76,15 +76,19 @@ void BackfillWriter::write_rows() {
   values_.reset_read_size();
   for (size_t size = 0; iterator_->is_valid() && size + values_.get_read_size() < kMaxStepSize;
        iterator_->advance()) {
-    if (!state_.is_dry_run && !std::exchange(has_begun_, true)) {
-      plugin_.begin_transaction();
+    const std::string_view key = iterator_->get_key();
+    size += key.size();
+    if (state_.environment.shard.contains_row(key)) {
+      if (!state_.is_dry_run && !std::exchange(has_begun_, true)) {
+        plugin_.begin_transaction();
+      }
+      const std::string_view encoded_row = iterator_->get_value().bytes;
+      size += encoded_row.size();
+      if (table_->decode_row(encoded_row, row_)) {
+        values_.bind_values(change, chunk_.storage_id);
+      }
+      plugin_.write_row_change(change);
     }
-    const std::string_view encoded_row = iterator_->get_value().bytes;
-    size += iterator_->get_key().size() + encoded_row.size();
-    if (table_->decode_row(encoded_row, row_)) {
-      values_.bind_values(change, chunk_.storage_id);
-    }
-    plugin_.write_row_change(change);
     state_.change_lsn = std::min(state_.change_lsn + 1, max_change_lsn);
     runtime::yield_if_due();
   }

@@ -5,6 +5,7 @@
 #include "decoding/backfill_writer.h"
 #include "decoding/change_values.h"
 #include "decoding/output_plugin.h"
+#include "decoding/shared_batch.h"
 #include "runtime/task.h"
 #include "transaction/keys.h"
 #include "transaction/record/chunk_reader.h"
@@ -27,6 +28,45 @@ class DiscardingSink final : public MessageSink {
 [[noreturn]] void throw_lean_transaction(const wal::Record& record) {
   throw Error(sql_state::kInternalError, "cannot decode the lean transaction record at {}",
               format_lsn(record.start_lsn));
+}
+
+ChangeKind get_change_kind(const Entry& entry) {
+  return entry.type == EntryType::kInsert   ? ChangeKind::kInsert
+         : entry.type == EntryType::kDelete ? ChangeKind::kDelete
+                                            : ChangeKind::kUpdate;
+}
+
+// Decodes those rows of `entry` that `change` has. Returns true if a value is external.
+bool decode_rows(const RowChange& change, const Entry& entry, SharedBatch::Rows& rows) {
+  bool has_external_values =
+      change.kind != ChangeKind::kInsert && change.table.decode_row(entry.old_row, rows.old_row);
+  if (entry.type == EntryType::kUpdate) {
+    rows.new_row = rows.old_row;
+    has_external_values |= types::decode_row(entry.value, rows.new_row);
+  } else if (change.kind != ChangeKind::kDelete) {
+    has_external_values |= change.table.decode_row(entry.value, rows.new_row);
+  }
+  return has_external_values;
+}
+
+void assign_rows(RowChange& change, const SharedBatch::Rows& rows) {
+  change.old_row = change.kind != ChangeKind::kInsert ? &rows.old_row : nullptr;
+  change.new_row = change.kind != ChangeKind::kDelete ? &rows.new_row : nullptr;
+}
+
+// As with a row filter, a key update with only one key that `is_included` becomes an insert or a
+// delete. Returns false if `change` is not sent at all.
+bool restrict_change(RowChange& change, const Entry& entry, std::string_view erased_key,
+                     const auto& is_included) {
+  if (entry.type != EntryType::kKeyUpdate) {
+    return is_included(entry.key);
+  }
+  const bool has_old_row = change.kind != ChangeKind::kInsert && is_included(erased_key);
+  const bool has_new_row = change.kind != ChangeKind::kDelete && is_included(entry.key);
+  if (has_old_row != has_new_row) {
+    change.kind = has_new_row ? ChangeKind::kInsert : ChangeKind::kDelete;
+  }
+  return has_old_row || has_new_row;
 }
 
 auto get_plugin_factory(std::string_view plugin_name) {
@@ -69,6 +109,44 @@ class Decoder::Implementation {
   // The consumer then lacks rows that other streams' consumers have.
   bool is_copying() const { return backfill_ != nullptr && backfill_->is_copying(); }
 
+  void disable_output_reuse() { state_.is_output_reusable = false; }
+
+  size_t skip_records(const SharedBatch& batch, size_t index) {
+    const runtime::InterruptDeferral deferral;
+    state_.is_output_reusable = true;
+    state_.dependencies.described_table_oids.clear();
+    const bool sends_empty_transactions = !shard_.is_set() && plugin_->sends_empty_transactions();
+    const std::span<const SharedBatch::Record> records = batch.get_records();
+    for (; index < records.size(); ++index) {
+      const SharedBatch::Record& record = records[index];
+      if (record.kind == SharedBatch::RecordKind::kOther ||
+          (record.kind == SharedBatch::RecordKind::kRowChanges &&
+           (has_selected_change(batch, record) || sends_empty_transactions))) {
+        break;
+      }
+    }
+    return index;
+  }
+
+  // It needs no dry run, because skip_records has evaluated the row filters.
+  void decode_shared_transaction(const SharedBatch& batch, const SharedBatch::Record& record) {
+    const runtime::InterruptDeferral deferral;
+    state_.is_output_reusable = true;
+    state_.dependencies.described_table_oids.clear();
+    state_.commit = record.header;
+    state_.change_lsn = record.contents.start_lsn + 1;
+    state_.end_lsn = record.contents.end_lsn;
+    begin_transaction();
+    for (const SharedBatch::Change& shared : list_shared_changes(batch, record)) {
+      if (RowChange change{get_change_kind(shared.entry), *shared.table};
+          select_rows(change, shared.entry, shared.erased_key) != RowSelection::kNone) {
+        load_shared_rows(change, batch, shared);
+        start_output().write_row_change(change);
+      }
+    }
+    commit_transaction();
+  }
+
   void decode_slot_record(const wal::Record& record) {
     if (auto command = backfill_ != nullptr ? backfill_->read_request(record) : std::nullopt) {
       const runtime::InterruptDeferral deferral;
@@ -103,7 +181,7 @@ class Decoder::Implementation {
     if (state_.commit.xid == 0) {  // TransactionOptions::is_maintenance
       return;
     }
-    plugin_->begin_transaction();
+    begin_transaction();
     if (!decode_entries(entry, reader)) {
       save_remaining_entries(reader);
     }
@@ -120,7 +198,7 @@ class Decoder::Implementation {
     }
     state_.is_output_reusable = false;
     state_.change_lsn = wal::split_chunked_payload(record.payload).begin_lsn + 1;
-    plugin_->begin_transaction();
+    begin_transaction();
   }
 
   // Decodes at most one chunk.
@@ -154,8 +232,8 @@ class Decoder::Implementation {
   }
 
   void release_memory() {
-    old_row_.clear();
-    new_row_.clear();
+    rows_.old_row.clear();
+    rows_.new_row.clear();
     plugin_->release_memory();
     backfill_writer_.release_memory();
     if (chunk_reader_ && chunk_reader_->is_at_record_end()) {
@@ -167,6 +245,73 @@ class Decoder::Implementation {
   }
 
  private:
+  // A shard omits the transactions that have nothing for it, which are most of them.
+  void begin_transaction() {
+    has_begun_ = false;
+    if (!shard_.is_set()) {
+      start_output();
+    }
+  }
+
+  OutputPlugin& start_output() {
+    if (!std::exchange(has_begun_, true)) {
+      plugin_->begin_transaction();
+    }
+    return *plugin_;
+  }
+
+  std::span<const SharedBatch::Change> list_shared_changes(
+      const SharedBatch& batch, const SharedBatch::Record& record) const {
+    return record.has_origin && state_.is_local_only ? std::span<const SharedBatch::Change>()
+                                                     : batch.get_changes(record);
+  }
+
+  // Evaluates every row filter, so that an error precedes the transaction's output.
+  bool has_selected_change(const SharedBatch& batch, const SharedBatch::Record& record) {
+    bool is_selected = false;
+    for (const SharedBatch::Change& shared : list_shared_changes(batch, record)) {
+      RowChange change{get_change_kind(shared.entry), *shared.table};
+      const RowSelection selection = select_rows(change, shared.entry, shared.erased_key);
+      if (selection == RowSelection::kFiltered) {
+        load_shared_rows(change, batch, shared);
+        is_selected |= plugin_->is_change_selected(change);
+      }
+      is_selected |= selection == RowSelection::kAll;
+    }
+    return is_selected;
+  }
+
+  void load_shared_rows(RowChange& change, const SharedBatch& batch,
+                        const SharedBatch::Change& shared) {
+    runtime::yield_if_due();
+    state_.change_lsn = shared.lsn;
+    const SharedBatch::Rows* rows = change.is_split_update ? nullptr : batch.find_rows(shared);
+    if (rows == nullptr) {
+      decode_rows(change, shared.entry, rows_);
+      rows = change.is_split_update ? nullptr : batch.add_rows(shared, rows_);
+    }
+    assign_rows(change, rows != nullptr ? *rows : rows_);
+    change.batch = rows != nullptr ? &batch : nullptr;
+    change.shared_change = &shared;
+  }
+
+  // Decides by the table and the keys alone, and can change the kind of `change`.
+  RowSelection select_rows(RowChange& change, const Entry& entry, std::string_view erased_key) {
+    if (shard_.is_set()) {
+      if (!restrict_change(change, entry, erased_key,
+                           [&](std::string_view key) { return shard_.contains_row(key); })) {
+        return RowSelection::kNone;
+      }
+      change.is_split_update = change.kind != get_change_kind(entry);
+    }
+    if (is_copying() && !restrict_change(change, entry, erased_key, [&](std::string_view key) {
+          return backfill_->is_key_copied(entry.table_oid, key);
+        })) {
+      return RowSelection::kNone;
+    }
+    return plugin_->get_row_selection(change.table);
+  }
+
   // Returns true if the transaction needs a dry run.
   bool prepare_transaction(const wal::Record& record, const transaction::CommitHeader& header,
                            bool has_publications) {
@@ -184,15 +329,18 @@ class Decoder::Implementation {
     state_.dependencies.described_table_oids.clear();
     state_.commit = header;
     state_.end_lsn = record.end_lsn;
-    const catalog::CatalogPtr final_catalog = history_.get_catalog_at(record.end_lsn);
-    if (final_catalog != state_.catalog) {
+    if (const uint64_t version = history_.get_version();
+        std::exchange(history_version_, version) != version || record.end_lsn >= next_change_lsn_) {
+      history_catalog_ = history_.get_catalog_at(record.end_lsn);
+      next_change_lsn_ = history_.find_next_change_lsn(record.end_lsn);
+    }
+    if (history_catalog_ != state_.catalog) {
       // Writers hold their table locks until their commit is applied, so the catalog before the
       // record has the definitions with which its rows were written.
       set_catalog(history_.get_catalog_at(record.start_lsn));
-      history_catalog_ = final_catalog;
     }
     return dry_run_ &&
-           plugin_->can_filter_fail(final_catalog != state_.catalog || has_publications);
+           plugin_->can_filter_fail(history_catalog_ != state_.catalog || has_publications);
   }
 
   bool is_step_complete() const { return values_->get_read_size() >= kMaxStepValueSize; }
@@ -229,11 +377,13 @@ class Decoder::Implementation {
       if (std::vector<Oid> oids = backfill_->finish_transaction(*state_.catalog); !oids.empty()) {
         // In a chunked transaction, change_lsn is still that of the last entry.
         state_.change_lsn += chunk_reader_ ? 1 : 0;
-        plugin_->write_truncation({std::move(oids)}, /*is_backfill=*/true);
+        start_output().write_truncation({std::move(oids)}, /*is_backfill=*/true);
       }
     }
     state_.change_lsn = state_.end_lsn;
-    plugin_->commit_transaction();
+    if (has_begun_) {
+      plugin_->commit_transaction();
+    }
   }
 
   void set_catalog(catalog::CatalogPtr catalog) {
@@ -278,7 +428,7 @@ class Decoder::Implementation {
     }
     if (!omits_changes_ &&
         (backfill_ == nullptr || backfill_->get_state().mode != slot::BackfillMode::kWaiting)) {
-      plugin_->write_truncation(truncation, /*is_backfill=*/false);
+      start_output().write_truncation(truncation, /*is_backfill=*/false);
     }
   }
 
@@ -298,7 +448,7 @@ class Decoder::Implementation {
         omits_changes_ |= state_.is_local_only && transaction::is_origin_key(entry.key);
         return;
       case EntryType::kErase:
-        if (is_copying()) {
+        if (is_copying() || shard_.is_set()) {
           erased_key_ = entry.key;
         }
         return;
@@ -320,74 +470,59 @@ class Decoder::Implementation {
         }
         return;
       case EntryType::kInsert:
-        return decode_row_change(ChangeKind::kInsert, entry);
       case EntryType::kUpdate:
       case EntryType::kKeyUpdate:
-        return decode_row_change(ChangeKind::kUpdate, entry);
       case EntryType::kDelete:
-        return decode_row_change(ChangeKind::kDelete, entry);
+        return decode_row_change(entry);
       case EntryType::kTruncate:
         return decode_truncation(transaction::decode_truncation(entry.value));
       case EntryType::kMessage:
-        return plugin_->write_logical_message(transaction::decode_message(entry.value));
+        return start_output().write_logical_message(transaction::decode_message(entry.value));
     }
   }
 
-  void decode_row_change(ChangeKind kind, const Entry& entry) {
+  void decode_row_change(const Entry& entry) {
     if (omits_changes_) {
       return;
-    }
-    if (is_copying()) [[unlikely]] {
-      // As with a row filter, a key update across the copy's position is an insert or a delete.
-      const bool is_key_copied = backfill_->is_key_copied(entry.table_oid, entry.key);
-      if (entry.type == EntryType::kKeyUpdate &&
-          is_key_copied != backfill_->is_key_copied(entry.table_oid, erased_key_)) {
-        kind = is_key_copied ? ChangeKind::kInsert : ChangeKind::kDelete;
-      } else if (!is_key_copied) {
-        return;
-      }
     }
     const catalog::Table* table = state_.catalog->find_table(entry.table_oid);
     if (table == nullptr) {
       throw Error(sql_state::kDataCorrupted, "change at {} references unknown table OID {}",
                   format_lsn(state_.change_lsn), entry.table_oid);
     }
-    RowChange change{kind, *table};
-    bool has_external_values = false;
-    if (kind != ChangeKind::kInsert) {
-      has_external_values = table->decode_row(entry.old_row, old_row_);
-      change.old_row = &old_row_;
+    RowChange change{get_change_kind(entry), *table};
+    const RowSelection selection = select_rows(change, entry, erased_key_);
+    if (selection == RowSelection::kNone ||
+        (state_.is_dry_run && selection != RowSelection::kFiltered)) {
+      return;
     }
-    if (entry.type == EntryType::kUpdate) {
-      new_row_ = old_row_;
-      has_external_values |= types::decode_row(entry.value, new_row_);
-      change.new_row = &new_row_;
-    } else if (kind != ChangeKind::kDelete) {
-      has_external_values |= table->decode_row(entry.value, new_row_);
-      change.new_row = &new_row_;
-    }
-    if (has_external_values) [[unlikely]] {
+    assign_rows(change, rows_);
+    if (decode_rows(change, entry, rows_)) [[unlikely]] {
       values_->bind_values(change, transaction::get_storage_id(entry.key));
     }
-    plugin_->write_row_change(change);
+    start_output().write_row_change(change);
   }
 
   const catalog::History& history_;
-  catalog::CatalogPtr history_catalog_;  // Lets the history rebuild the next one in one step.
+  // That after the last transaction. It also lets the history rebuild the next one in one step.
+  catalog::CatalogPtr history_catalog_;
+  uint64_t history_version_ = 0;
+  Lsn next_change_lsn_ = kInvalidLsn;
   StreamState state_;
   const std::unique_ptr<OutputPlugin> plugin_;
-  types::Row old_row_;
-  types::Row new_row_;
+  const slot::Shard shard_ = state_.environment.shard;
+  SharedBatch::Rows rows_;
   const std::shared_ptr<ChangeValues> values_ = std::make_shared<ChangeValues>(state_.environment);
   BackfillTracker* const backfill_ = state_.environment.backfill;
   BackfillWriter backfill_writer_{state_, *plugin_, *values_};
-  std::string erased_key_;  // During a copy: the old key, if the next entry is a key update.
+  std::string erased_key_;  // For select_rows: the old key, if the next entry is a key update.
   std::optional<transaction::ChunkReader> chunk_reader_;
   // The part of a single record that is left for continue_transaction.
   std::string remaining_payload_;
   std::optional<transaction::CommitRecordReader> remaining_entries_;
   bool uses_recorded_publications_ = false;  // In the current transaction.
   bool omits_changes_ = false;               // Of the current transaction.
+  bool has_begun_ = false;                   // The plugin has the current transaction's begin.
 
   // A stream must not end inside a transaction, so a second decoder first evaluates the row
   // filters.
@@ -414,7 +549,26 @@ Decoder::~Decoder() = default;
 
 void Decoder::check_start(Lsn start_lsn) const { implementation_->check_start(start_lsn); }
 
+bool Decoder::can_decode_batch(const SharedBatch& batch) const {
+  const StreamState& state = implementation_->get_state();
+  return state.catalog == batch.get_catalog() && !implementation_->is_copying();
+}
+
+size_t Decoder::skip_records(const SharedBatch& batch, size_t index) {
+  return implementation_->skip_records(batch, index);
+}
+
+void Decoder::decode_record(const SharedBatch& batch, size_t index) {
+  const SharedBatch::Record& record = batch.get_records()[index];
+  if (record.kind == SharedBatch::RecordKind::kRowChanges) {
+    implementation_->decode_shared_transaction(batch, record);
+  } else {
+    decode_record(record.contents);
+  }
+}
+
 void Decoder::decode_record(const wal::Record& record) {
+  implementation_->disable_output_reuse();
   if (record.type == wal::RecordType::kLeanTransaction) {
     throw_lean_transaction(record);
   } else if (record.type == wal::RecordType::kRichTransaction) {

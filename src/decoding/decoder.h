@@ -10,6 +10,7 @@
 #include "catalog/history.h"
 #include "common/identifiers.h"
 #include "decoding/output_queue.h"
+#include "slot/shard.h"
 #include "transaction/snapshot.h"
 #include "types/format.h"
 #include "wal/record.h"
@@ -26,6 +27,7 @@ class Wal;
 namespace walshift::decoding {
 
 class BackfillTracker;
+class SharedBatch;
 
 // The xid of the transactions of a backfill: PostgreSQL's FrozenTransactionId, which stands for
 // rows that every snapshot has.
@@ -76,6 +78,10 @@ struct DecoderEnvironment {
   // These select the publications for a transaction that was open while they changed.
   bool is_cluster_slot = true;
   Lsn slot_start_lsn = kInvalidLsn;
+  slot::Shard shard;
+  // Equal in decoders that have the same plugin, `format_options` and options, apart from those
+  // that select tables. Required for a SharedBatch.
+  uint64_t message_format_id = 0;
   // These bound the decoder's memory.
   wal::ReadLimiter* read_limiter = nullptr;
   transaction::SpillDirectory* spill_directory = nullptr;
@@ -122,11 +128,21 @@ class Decoder {
   void continue_transaction();
   bool is_inside_transaction() const;
 
+  // The next two replace decode_record for the records of a `batch` that this accepts.
+  bool can_decode_batch(const SharedBatch& batch) const;
+
+  // Passes the records from `index` on that have no output, and returns the index of the next one.
+  // That can be the end of the batch. Throws the errors of that record's row filters.
+  size_t skip_records(const SharedBatch& batch, size_t index);
+
+  // For the record at which skip_records has stopped.
+  void decode_record(const SharedBatch& batch, size_t index);
+
   // Frees the buffers that records and rows have grown. The sink must not call it.
   void release_memory();
 
-  // Returns the dependencies of the last transaction's output. Returns null if that transaction
-  // changed the stream state or gave a warning, so that every stream must decode it itself.
+  // Returns the dependencies of the last call's output. Returns null if its record changed the
+  // stream state or gave a warning, so that every stream must decode it itself.
   const OutputDependencies* get_output_dependencies() const;
 
   // True if the stream may send, instead of decoding a record, the output that another decoder with

@@ -19,10 +19,10 @@ bool RowChange::has_old_identity() const {
 }
 
 bool RowChange::is_selected_by(const catalog::PublishedActions& actions) const {
-  if (kind == ChangeKind::kInsert) {
-    return actions.has_insert || is_backfill;
+  if (kind == ChangeKind::kUpdate || is_split_update) {
+    return actions.has_update;
   }
-  return kind == ChangeKind::kUpdate ? actions.has_update : actions.has_delete;
+  return kind == ChangeKind::kInsert ? actions.has_insert || is_backfill : actions.has_delete;
 }
 
 std::string StreamState::format_commit_time() const {

@@ -4,11 +4,14 @@
 #include <string>
 
 #include "decoding/decoder.h"
+#include "decoding/shared_batch.h"
 #include "transaction/record/commit_record.h"
 
 namespace walshift::decoding {
 
 enum class ChangeKind { kInsert, kUpdate, kDelete };
+
+enum class RowSelection { kNone, kFiltered, kAll };
 
 // Rows have one value per element of `table.columns`.
 struct RowChange {
@@ -17,6 +20,10 @@ struct RowChange {
   const types::Row* old_row = nullptr;  // Null for an insert.
   const types::Row* new_row = nullptr;  // Null for a delete.
   bool is_backfill = false;             // An existing row, which is sent whatever the actions are.
+  bool is_split_update = false;         // The half of a key update that belongs to the shard.
+  // If set, the rows are those of this change of this batch.
+  const SharedBatch* batch = nullptr;
+  const SharedBatch::Change* shared_change = nullptr;
 
   // True if PostgreSQL would log the old row's replica identity: for a delete, for an update that
   // changes it, and for every update under REPLICA IDENTITY FULL.
@@ -69,8 +76,15 @@ class OutputPlugin {
   // True if the client has the description of the table `table_oid` of `state.catalog`.
   virtual bool is_table_described(Oid /*table_oid*/) const { return true; }
 
-  // False if no row of `table` is sent.
-  virtual bool is_table_selected(const catalog::Table& /*table*/) { return true; }
+  // The rows of `table` that can be sent. Changes of the others are not decoded.
+  virtual RowSelection get_row_selection(const catalog::Table& /*table*/) {
+    return RowSelection::kAll;
+  }
+
+  // For RowSelection::kFiltered. Throws what write_row_change would, and sends nothing.
+  virtual bool is_change_selected(const RowChange& /*change*/) { return true; }
+
+  virtual bool sends_empty_transactions() const = 0;
 
   // True if a publication filter could throw in a transaction that starts with `state.catalog`.
   virtual bool can_filter_fail(bool /*changes_catalog*/) const { return false; }
@@ -87,6 +101,23 @@ class OutputPlugin {
  protected:
   // Sends `output_` as one message at `state.change_lsn`, and clears it.
   void send_output(bool is_metadata = false);
+
+  // Sends the message that `append_message` writes to `output_`, or the one that another stream has
+  // written for the same `change` and `variant`. An empty `variant` shares nothing.
+  void send_change(const RowChange& change, std::string_view variant, const auto& append_message) {
+    const bool is_shared = change.batch != nullptr && !variant.empty();
+    const uint64_t format_id = state_.environment.message_format_id;
+    if (const std::string* bytes =
+            is_shared ? change.batch->find_message(*change.shared_change, format_id, variant)
+                      : nullptr) {
+      return state_.sink.write_message(state_.change_lsn, state_.commit.xid, *bytes, false);
+    }
+    append_message();
+    if (is_shared) {
+      change.batch->add_message(*change.shared_change, format_id, variant, output_);
+    }
+    send_output();
+  }
 
   // Returns the text format of `value`, valid until the next call or a change to `value`.
   std::string_view format_value(const types::Value& value, Oid type);

@@ -138,9 +138,15 @@ class PgoutputPlugin final : public OutputPlugin {
     return entry != tables_.end() && entry->second.described_columns != nullptr;
   }
 
-  bool is_table_selected(const catalog::Table& table) override {
-    return !publications_.list_rules(table).empty();
+  RowSelection get_row_selection(const catalog::Table& table) override {
+    return get_table_state(table).filter.get_row_selection();
   }
+
+  bool is_change_selected(const RowChange& change) override {
+    return get_table_state(change.table).filter.is_change_selected(change);
+  }
+
+  bool sends_empty_transactions() const override { return false; }
 
   bool can_filter_fail(bool changes_catalog) const override {
     return publications_.has_row_filter() || changes_catalog;
@@ -167,22 +173,14 @@ class PgoutputPlugin final : public OutputPlugin {
     }
     send_begin_once();
     send_relation_once(table, table_state, *columns);
-    output_ += old_columns == nullptr ? 'I' : new_columns == nullptr ? 'D' : 'U';
-    writer_.write_big_endian(table.oid);
-    if (old_columns != nullptr &&
-        (table_state.has_full_identity || new_columns == nullptr || change.has_old_identity())) {
-      output_ += table_state.has_full_identity ? 'O' : 'K';
-      append_tuple(*columns, *change.old_row, [&](const catalog::Column* column) {
-        return (table_state.has_full_identity ||
-                table.is_replica_identity_column(column->number)) &&
-               (old_columns == columns || std::ranges::binary_search(old_columns->columns, column));
-      });
-    }
-    if (new_columns != nullptr) {
-      output_ += 'N';
-      append_tuple(*columns, *change.new_row, [](const catalog::Column*) { return true; });
-    }
-    send_output();
+    // The column list then determines the message.
+    const bool is_unaltered = old_columns == (change.old_row != nullptr ? columns : nullptr) &&
+                              new_columns == (change.new_row != nullptr ? columns : nullptr) &&
+                              table_state.has_full_identity ==
+                                  (table.replica_identity == catalog::ReplicaIdentity::kFull);
+    send_change(change, is_unaltered ? std::string_view(columns->bitmap) : "", [&] {
+      append_change(change, old_columns, new_columns, table_state.has_full_identity);
+    });
   }
 
   void write_truncation(const transaction::Truncation& truncation, bool is_backfill) override {
@@ -346,6 +344,25 @@ class PgoutputPlugin final : public OutputPlugin {
         output_ = std::move(message);
         send_output(true);
       }
+    }
+  }
+
+  void append_change(const RowChange& change, const ColumnSet* old_columns,
+                     const ColumnSet* new_columns, bool has_full_identity) {
+    const ColumnSet* columns = new_columns != nullptr ? new_columns : old_columns;
+    output_ += old_columns == nullptr ? 'I' : new_columns == nullptr ? 'D' : 'U';
+    writer_.write_big_endian(change.table.oid);
+    if (old_columns != nullptr &&
+        (has_full_identity || new_columns == nullptr || change.has_old_identity())) {
+      output_ += has_full_identity ? 'O' : 'K';
+      append_tuple(*columns, *change.old_row, [&](const catalog::Column* column) {
+        return (has_full_identity || change.table.is_replica_identity_column(column->number)) &&
+               (old_columns == columns || std::ranges::binary_search(old_columns->columns, column));
+      });
+    }
+    if (new_columns != nullptr) {
+      output_ += 'N';
+      append_tuple(*columns, *change.new_row, [](const catalog::Column*) { return true; });
     }
   }
 

@@ -38,6 +38,10 @@ PublicationFilter::PublicationFilter(const catalog::Table& table,
         columns.push_back(&column);
       }
     }
+    if (row_selection_ != RowSelection::kFiltered) {
+      row_selection_ = rule.row_filter.empty() ? RowSelection::kAll : RowSelection::kFiltered;
+    }
+    std::ranges::copy(rule.row_filter_columns, std::back_inserter(row_filter_columns_));
     rules_.push_back({std::move(rule), intern_columns(std::move(columns))});
   }
 }
@@ -49,7 +53,12 @@ const ColumnSet* PublicationFilter::intern_columns(std::vector<const catalog::Co
                        : std::ranges::all_of(index->columns, [&](catalog::AttributeNumber number) {
                            return std::ranges::binary_search(columns, &table_->get_column(number));
                          });
-  return &*column_sets_.insert({std::move(columns), covers_identity}).first;
+  std::string bitmap(table_->columns.size() / 8 + 1, '\0');
+  for (const catalog::Column* column : columns) {
+    char& byte = bitmap[column->number / 8];
+    byte = static_cast<char>(byte | 1 << column->number % 8);
+  }
+  return &*column_sets_.insert({std::move(columns), covers_identity, std::move(bitmap)}).first;
 }
 
 // `left` may be null.
@@ -60,6 +69,18 @@ const ColumnSet* PublicationFilter::merge_columns(const ColumnSet* left, const C
   std::vector<const catalog::Column*> columns;
   std::ranges::set_union(left->columns, right->columns, std::back_inserter(columns));
   return intern_columns(std::move(columns));
+}
+
+bool PublicationFilter::is_change_selected(const RowChange& change) {
+  const bool is_old_row_selected = select_columns(change, change.old_row) != nullptr;
+  // A filter is immutable, so equal arguments have the same result.
+  if (change.old_row != nullptr && change.new_row != nullptr &&
+      std::ranges::all_of(row_filter_columns_, [&](catalog::AttributeNumber number) {
+        return (*change.old_row)[number - 1] == (*change.new_row)[number - 1];
+      })) {
+    return is_old_row_selected;
+  }
+  return select_columns(change, change.new_row) != nullptr || is_old_row_selected;
 }
 
 const ColumnSet* PublicationFilter::select_columns(const RowChange& change, const types::Row* row) {

@@ -12,6 +12,7 @@ namespace walshift::decoding {
 struct ColumnSet {
   std::vector<const catalog::Column*> columns;  // In table order.
   bool covers_identity = false;  // The table has a replica identity, and `columns` include it.
+  std::string bitmap;            // Has a bit for each column number. Never empty.
 
   auto operator<=>(const ColumnSet&) const = default;
 };
@@ -26,6 +27,11 @@ class PublicationFilter {
 
   // True if all rows have the same columns.
   bool has_uniform_columns() const { return column_sets_.size() <= 1; }
+
+  RowSelection get_row_selection() const { return row_selection_; }
+
+  // True if select_columns has a result for a row of `change`. Throws like it.
+  bool is_change_selected(const RowChange& change);
 
   // Returns null if `row`, the old or new row of `change`, is null or not published. Throws
   // RowFilterError if no rule selects the row and the filter of one fails.
@@ -51,6 +57,8 @@ class PublicationFilter {
   const StreamState* state_;
   std::vector<Rule> rules_;
   std::set<ColumnSet> column_sets_;
+  RowSelection row_selection_ = RowSelection::kNone;
+  std::vector<catalog::AttributeNumber> row_filter_columns_;  // Of all rules.
 };
 
 }  // namespace walshift::decoding

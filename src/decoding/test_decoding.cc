@@ -36,6 +36,7 @@ class TestDecodingPlugin final : public OutputPlugin {
 
   bool has_binary_output() const override { return is_binary_; }
   void invalidate_caches() override { labels_.clear(); }
+  bool sends_empty_transactions() const override { return !skips_empty_transactions_; }
 
   void begin_transaction() override {
     is_begin_sent_ = false;

@@ -54,8 +54,12 @@ class Wal2jsonPlugin : public OutputPlugin {
     write_selected_change(change, layout);
   }
 
-  bool is_table_selected(const catalog::Table& table) final {
-    return get_layout(table).is_selected;
+  RowSelection get_row_selection(const catalog::Table& table) final {
+    return get_layout(table).is_selected ? RowSelection::kAll : RowSelection::kNone;
+  }
+
+  bool sends_empty_transactions() const final {
+    return settings_.format_version == 1 || settings_.includes_transaction;
   }
 
   void write_truncation(const transaction::Truncation& truncation, bool is_backfill) final {

@@ -211,7 +211,8 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation)
                                .is_temporary = creation.is_temporary,
                                .role_oid = user.role_oid,
                                .backfill = {creation.has_backfill ? slot::BackfillMode::kWaiting
-                                                                  : slot::BackfillMode::kNone}});
+                                                                  : slot::BackfillMode::kNone},
+                               .shard = creation.shard});
     runtime::pause_at_injection_point("creation_after_request");
     wait_for_start_position(*pending);
     slot::unwrap_result(pending->result);

@@ -71,6 +71,7 @@ struct SlotCreation {
   slot::Scope scope = slot::Scope::kCluster;
   bool is_temporary = false;
   bool has_backfill = false;
+  slot::Shard shard;
 
   // Runs between the two phases; an exception aborts the creation. Except for a copy, the snapshot
   // has exactly the transactions that the slot will not deliver.
@@ -164,8 +165,8 @@ class SlotService final : private slot::Environment {
     // Returns once the sessions of all nodes wait for the release. Does not advance the slot.
     void announce_release();
 
-    void count_transaction(size_t size) {
-      ++counters_->transaction_count;
+    void count_transactions(size_t count, size_t size) {
+      counters_->transaction_count += static_cast<int64_t>(count);
       counters_->byte_count += static_cast<int64_t>(size);
     }
 

@@ -64,13 +64,14 @@ struct Command {
 
   BackfillState backfill;  // kCreate and kAdvance: the state at the new confirmed_lsn.
   BackfillRequest backfill_request;
+  Shard shard;  // kCreate. Without one, a copy has its source's.
 
   auto get_fields() {
     return std::tie(codec::version_1::kVarints, operation, session, name, plugin, source_name,
                     is_temporary, restart_lsn, confirmed_lsn, invalidation, time, sequence_number,
                     incarnation, previous_incarnation, codec::kSinceVersion2, role_oid,
                     is_release_pending, is_caught_up, target, codec::kSinceVersion3, is_rollback,
-                    codec::kSinceVersion4, backfill, backfill_request);
+                    codec::kSinceVersion4, backfill, backfill_request, shard);
   }
 };
 

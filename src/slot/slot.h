@@ -10,6 +10,7 @@
 #include "common/error.h"
 #include "common/identifiers.h"
 #include "slot/backfill.h"
+#include "slot/shard.h"
 
 namespace walshift::slot {
 
@@ -91,6 +92,7 @@ struct Slot {
   BackfillState backfill;               // At confirmed_lsn.
   Lsn last_backfill_lsn = kInvalidLsn;  // The end of the last request that applies to the slot.
   std::vector<BackfillSource> backfill_sources;
+  Shard shard;
 
   // Lower values have no effect. `new_backfill` is the state at `new_confirmed_lsn`.
   void raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn,
@@ -108,7 +110,7 @@ struct Slot {
                     restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since,
                     codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn,
                     codec::kSinceVersion3, create_record_lsn, start_lsn, was_acquired,
-                    codec::kSinceVersion4, backfill, last_backfill_lsn, backfill_sources);
+                    codec::kSinceVersion4, backfill, last_backfill_lsn, backfill_sources, shard);
   }
 };
 

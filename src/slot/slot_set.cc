@@ -188,7 +188,8 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
             .is_temporary = command.is_temporary,
             .owner = command.session,
             .role_oid = command.role_oid,
-            .backfill = command.backfill};
+            .backfill = command.backfill,
+            .shard = command.shard};
   if (position.is_version_3 && scope_ == Scope::kCluster) {
     slot.create_record_lsn = position.lsn;
   }
@@ -208,6 +209,7 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
     }
     start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn});
     slot.start_lsn = source->start_lsn;
+    slot.shard = command.shard.is_set() ? command.shard : source->shard;
     inherit_backfill(slot, *source);
   } else if (position.activation_lsn != kInvalidLsn) {
     start_slot(slot, position);

@@ -31,6 +31,12 @@ class Reader {
   // The start of the next record.
   Lsn get_lsn() const { return lsn_; }
 
+  // Continues at the record boundary `lsn`. Invalidates the last record.
+  void skip_to(Lsn lsn) {
+    release_memory();
+    lsn_ = lsn;
+  }
+
   // Invalidates the last record, and frees those that were read ahead.
   void release_memory() { batch_ = {}; }
 

@@ -103,6 +103,12 @@ def test_backfill_is_refused(shared_primary):
         connection.execute("SELECT pg_drop_replication_slot('old')")
 
 
+def test_shard_is_refused(shared_primary):
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="version 4"):
+        shared_primary.execute("SET logical_slot_shard = '0/2';"
+                               "SELECT pg_create_logical_replication_slot('new', 'pgoutput')")
+
+
 def test_no_new_function_can_be_stored(shared_primary):
     query = ("SELECT proname, proargtypes::oid[]::regtype[]::text[] FROM pg_proc "
              "WHERE proname !~ '^injection_points_'")

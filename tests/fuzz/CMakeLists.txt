@@ -11,7 +11,7 @@ if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)
   add_dependencies(unit_tests fuzzer)
   foreach(target binary_value client_handshake client_session copy peer_handshake peer_message
-                 relay_link relay_output replication_command session_state sql_statement
+                 relay_link relay_output replication_command session_state shard sql_statement
                  sql_text text_value wal_record)
     # LeakSanitizer runs only at exit, because it does not scan suspended coroutines.
     add_test(NAME fuzz_${target} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}

@@ -4,6 +4,7 @@
 
 #include "server/copy/format.h"
 #include "server/logical/command_parser.h"
+#include "slot/shard.h"
 #include "sql/engine/literal_extraction.h"
 #include "sql/parser/parser.h"
 #include "tests/fuzz/target.h"
@@ -115,6 +116,11 @@ void parse_command(std::string_view input) {
   }
 }
 
+void parse_shard(std::string_view input) {
+  const slot::Shard shard = slot::parse_shard(input);
+  WALSHIFT_CHECK(slot::parse_shard(slot::format_shard(shard)) == shard);
+}
+
 }  // namespace
 
 std::vector<std::string> read_sample_queries() {
@@ -145,6 +151,7 @@ void add_text_targets(Targets& targets) {
   targets["sql_text"] = {parse_sql_text, read_sample_queries()};
   targets["sql_text"].seeds.emplace_back(
       "SELECT E'\\'', $a$ ' $a$, U&'a' /* /* */ */, -1.e5, 'a'\n'b' -- c");
+  targets["shard"] = {parse_shard, {"0/1", "1023 / 1024"}};
   targets["replication_command"] = {
       parse_command,
       {"IDENTIFY_SYSTEM;", "READ_REPLICATION_SLOT a", "DROP_REPLICATION_SLOT \"a\" WAIT",

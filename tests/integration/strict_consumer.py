@@ -119,11 +119,16 @@ class StrictConsumer:
         self.applied_lsn = 0
         self.repeated_chunk_count = 0
 
-    def create_slot(self, node, has_backfill=True):
-        with node.connect(options=f"-c logical_slot_backfill={has_backfill}") as connection:
+    def create_slot(self, node, has_backfill=True, shard=""):
+        with node.connect(options=f"-c logical_slot_backfill={has_backfill} "
+                                  f"-c logical_slot_shard={shard}") as connection:
             connection.execute("SELECT pg_create_logical_replication_slot(%s, %s)",
                                [self.slot_name, self.plugin])
         return self
+
+    def retain_rows(self, table, keys):
+        self._tables[table] = {key: rows for key, rows in self._tables[table].items()
+                               if key in keys}
 
     def is_inside_transaction(self):
         return bool(self._events) and self._events[-1][1].kind != "C"

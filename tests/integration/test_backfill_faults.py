@@ -98,6 +98,10 @@ def test_consumers_end_equal_to_the_tables(start_cluster, monkeypatch):
     consumers = [StrictConsumer(name, name).create_slot(cluster.get_primary()) for name in FORMATS]
     # The two share decoded output whenever neither is copying.
     consumers.append(StrictConsumer("twin", "pgoutput").create_slot(cluster.get_primary()))
+    shards = [StrictConsumer(f"shard_{index}", "pgoutput").create_slot(cluster.get_primary(),
+                                                                       shard=f"{index}/2")
+              for index in range(2)]
+    consumers += shards
     generator, is_stopping, statement_counts = random.Random(SEED), threading.Event(), []
 
     def wait_for_progress():
@@ -142,5 +146,10 @@ def test_consumers_end_equal_to_the_tables(start_cluster, monkeypatch):
         "SELECT 1 FROM pg_replication_slots WHERE active"), "the release of the slots")
     for consumer in consumers:
         consumer.drain(generator.choice(cluster.nodes))
-        consumer.check_tables(cluster.get_primary(), *TABLES)
+        if consumer not in shards:
+            consumer.check_tables(cluster.get_primary(), *TABLES)
+    for index, consumer in enumerate(shards):
+        consumer.check_tables(cluster.get_primary(), *(
+            (table, f"SELECT * FROM {table} WHERE walshift_compute_shard(2, id) = {index}")
+            for table in ("items", "parts")))
     assert sum(consumer.repeated_chunk_count for consumer in consumers) > 0

@@ -68,7 +68,9 @@ types::Row make_slot_row(const transaction::Database& database, const slot::Slot
       is_waiting || table_count != 0 || slot.last_backfill_lsn > slot.confirmed_lsn;
   const bool has_backfill =
       slot.is_valid() && (is_running || slot.backfill.mode != slot::BackfillMode::kNone);
-  return {Value::from_text(slot.name), lag_seconds ? Value::from_float(*lag_seconds) : Value(),
+  return {Value::from_text(slot.name),
+          make_nullable(slot.shard.is_set(), Value::from_text(slot::format_shard(slot.shard))),
+          lag_seconds ? Value::from_float(*lag_seconds) : Value(),
           make_nullable(has_backfill, Value::from_text(is_running ? "running" : "done")),
           make_nullable(has_backfill && !is_waiting, Value::from_integer(table_count)),
           make_nullable(has_backfill && !is_waiting,
@@ -102,6 +104,7 @@ void register_backfill_functions(sql::FunctionRegistry& registry) {
 void register_backfill_view(sql::VirtualTableRegistry& registry) {
   registry.add_table({.name = "walshift_slots",
                       .columns = {{"slot_name", types::kName},
+                                  {"shard", types::kText},
                                   {"lag_seconds", types::kFloat8},
                                   {"backfill_state", types::kText},
                                   {"backfill_remaining_tables", types::kInt8},

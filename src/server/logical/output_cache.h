@@ -6,48 +6,55 @@
 #include <vector>
 
 #include "common/clock.h"
-#include "decoding/decoder.h"
+#include "decoding/shared_batch.h"
 
 namespace walshift::server {
 
-// One stream's handle to the framed messages of recent transactions, which all streams with the
-// same output format share. The first stream to reach a transaction decodes it, and the others copy
-// its bytes. A handle is not thread-safe; different handles may be used concurrently.
+// Returns a number that is the same for equal descriptions while one of their results exists, and
+// is never reused. Thread-safe.
+std::shared_ptr<const uint64_t> intern_format(const std::vector<std::string>& description);
+
+// Shares the framed messages of a batch among the streams with the same output. The first stream
+// to reach a range of records records what it sends, and the others copy those bytes at once. Not
+// thread-safe.
 class OutputCache {
  public:
-  struct Entry {
-    Lsn start_lsn = kInvalidLsn;
-    decoding::OutputDependencies dependencies;
-    std::string bytes;
-  };
+  using Output = decoding::SharedBatch::Output;
 
-  // `format` lists everything but the WAL that determines the output.
-  explicit OutputCache(const std::vector<std::string>& format);
+  // `description` lists everything but the WAL that determines the output.
+  explicit OutputCache(const std::vector<std::string>& description)
+      : format_id_(intern_format(description)) {}
 
-  bool has_other_streams() const { return shared_.use_count() > 1; }
+  bool has_other_streams() const { return format_id_.use_count() > 1; }
 
-  // Returns null or the entry of the record at `start_lsn`, which must increase with each call. The
-  // entry is valid until the next call. A hit is usually lock-free.
-  const Entry* find_entry(Lsn start_lsn, WallTime now);
+  // Returns null or a recent output that starts at the record `index`.
+  std::shared_ptr<const Output> find_output(const decoding::SharedBatch& batch, size_t index,
+                                            WallTime now) const;
 
-  // Offers the output of the record for which find_entry was last called. It is ignored if the
-  // cache has that or a later record, or if work memory is short.
-  void add_entry(Lsn start_lsn, const decoding::OutputDependencies& dependencies,
-                 std::string_view bytes, WallTime now);
+  void start_recording(std::shared_ptr<const decoding::SharedBatch> batch, size_t index,
+                       WallTime send_time);
+  bool is_recording() const { return batch_ != nullptr; }
+  void record_bytes(std::string_view bytes) {
+    if (is_recording()) {
+      append_bytes(bytes);
+    }
+  }
 
-  // Invalidates the last entry, so that a stalled stream does not keep its block in memory.
-  void release_block() { block_ = nullptr; }
+  // The bytes since the last call are those of the records up to `end_index`. If `dependencies` is
+  // null, other streams cannot use them, and the recording ends before them.
+  void record_step(size_t end_index, const decoding::OutputDependencies* dependencies);
+
+  // Offers the recorded steps, if any, to the other streams.
+  void finish_recording();
 
  private:
-  struct Block;
-  struct SharedState;
+  void append_bytes(std::string_view bytes);
 
-  // Returns true if `block_` has an entry at or after `start_lsn`, and sets `index_` to the first.
-  bool seek_entry(Lsn start_lsn);
-
-  std::shared_ptr<SharedState> shared_;
-  std::shared_ptr<const Block> block_;
-  size_t index_ = 0;
+  const std::shared_ptr<const uint64_t> format_id_;
+  std::shared_ptr<const decoding::SharedBatch> batch_;
+  size_t start_index_ = 0;
+  Output output_;
+  size_t step_offset_ = 0;  // In output_.bytes.
 };
 
 }  // namespace walshift::server

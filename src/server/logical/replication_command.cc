@@ -52,6 +52,12 @@ void execute_create_slot(Session& session, const ReplicationCommand& command) {
         .with_detail("The consumer would get each row twice.")
         .with_hint("For a subscription, use copy_data = false.");
   }
+  if (command.snapshot_action == SnapshotAction::kUse && get_shard_setting(session).is_set()) {
+    throw Error(sql_state::kInvalidParameterValue,
+                "SNAPSHOT 'use' cannot be combined with logical_slot_shard")
+        .with_detail("The snapshot has the rows of all shards.")
+        .with_hint("Use logical_slot_backfill, and for a subscription copy_data = false.");
+  }
   std::shared_ptr<const transaction::ExportedSnapshot> exported;
   const auto use_snapshot = [&](const transaction::SnapshotPtr& snapshot) {
     if (command.snapshot_action == SnapshotAction::kExport) {

@@ -26,6 +26,13 @@ void check_snapshot_wait(Session& session, TimePoint start_time) {
   }
 }
 
+void check_cluster_version(Session& session, std::string_view feature) {
+  if (session.get_node().get_slot_service().get_cluster_version() < kFormatVersion4) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "{} needs cluster version 4", feature)
+        .with_hint("Upgrade all nodes first.");
+  }
+}
+
 }  // namespace
 
 void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions options) {
@@ -45,10 +52,11 @@ void check_backfill_support(Session& session, slot::Scope scope, std::string_vie
   if (scope == slot::Scope::kLocal) {
     throw_unsupported(fmt::format("{} for a slot with logical_slot_scope = local", feature));
   }
-  if (session.get_node().get_slot_service().get_cluster_version() < kFormatVersion4) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState, "{} needs cluster version 4", feature)
-        .with_hint("Upgrade all nodes first.");
-  }
+  check_cluster_version(session, feature);
+}
+
+slot::Shard get_shard_setting(Session& session) {
+  return slot::parse_shard(session.get_settings().get_text(Setting::kLogicalSlotShard));
 }
 
 slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOptions options) {
@@ -65,6 +73,10 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
                           session.get_settings().get_number(Setting::kLogicalSlotBackfill) != 0;
   if (creation.has_backfill) {
     check_backfill_support(session, creation.scope, "logical_slot_backfill");
+  }
+  creation.shard = get_shard_setting(session);
+  if (creation.shard.is_set()) {
+    check_cluster_version(session, "logical_slot_shard");
   }
   if (creation.is_temporary) {
     session.record_temporary_slot();

@@ -17,6 +17,8 @@ void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions option
 // Throws 0A000 or 55000, naming `feature`, unless a slot of `scope` can have a backfill.
 void check_backfill_support(Session& session, slot::Scope scope, std::string_view feature);
 
+slot::Shard get_shard_setting(Session& session);
+
 // Creates a slot in the session's logical_slot_scope, for SQL and the replication protocol alike.
 slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOptions options = {});
 

@@ -5,6 +5,7 @@
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "sql/functions/registry.h"
+#include "types/key_codec.h"
 
 namespace walshift::server {
 namespace {
@@ -49,6 +50,16 @@ Row copy_logical_slot(const FunctionCall& call) {
   if (source.backfill.is_backfill_slot() && plugin != source.plugin) {
     throw_unsupported("copying a backfill slot to another plugin");
   }
+  // The source's position says nothing about what the consumers of other rows have.
+  if (const slot::Shard shard = get_shard_setting(get_session(call.session));
+      shard.is_set() && !source.shard.contains_shard(shard)) {
+    throw Error(sql_state::kInvalidParameterValue,
+                R"(logical_slot_shard {} is not part of shard {} of replication slot "{}")",
+                slot::format_shard(shard), slot::format_shard(source.shard), source.name)
+        .with_hint(fmt::format("Use a COUNT that is a multiple of {0}, and an INDEX that is {1} "
+                               "modulo {0}.",
+                               source.shard.count, source.shard.index));
+  }
   const slot::Slot slot = create_slot(
       get_session(call.session),
       {.name = get_string(call, 1),
@@ -65,6 +76,19 @@ Row advance_logical_slot(const FunctionCall& call) {
   }
   return {call[0], Value::from_lsn(advance_slot(get_session(call.session), get_string(call, 0),
                                                 call[1].get_lsn()))};
+}
+
+Value compute_shard(const FunctionCall& call) {
+  const int64_t shard_count = call[0].get_integer();
+  if (shard_count < 1 || shard_count > slot::kMaxShardCount) {
+    throw Error(sql_state::kInvalidParameterValue, "shard_count {} is not between 1 and {}",
+                shard_count, slot::kMaxShardCount);
+  }
+  std::string key;
+  for (size_t index = 1; index < call.arguments.size(); ++index) {
+    types::append_key(key, call[index], call.argument_types[index].oid);
+  }
+  return Value::from_integer(slot::compute_shard_index(key, static_cast<uint32_t>(shard_count)));
 }
 
 Row reject_physical_slot(const FunctionCall&) { throw_unsupported("a physical replication slot"); }
@@ -143,6 +167,11 @@ void register_slot_functions(sql::FunctionRegistry& registry) {
   registry.add_scalar("pg_drop_replication_slot", {slot_name}, types::kVoid, drop_slot, kVolatile,
                       sql::Effect::kDestructive);
   registry.add_scalar("pg_sync_replication_slots", {}, types::kVoid, synchronize_slots, kVolatile);
+  registry.add_function({.name = "walshift_compute_shard",
+                         .parameters = {{types::kInt4, "shard_count"}, types::kAny},
+                         .result_type = types::kInt4,
+                         .is_variadic = true,
+                         .evaluate = compute_shard});
   for (const Oid message_type : {types::kText, types::kBytea}) {
     registry.add_scalar("pg_logical_emit_message",
                         {{types::kBool, "transactional"},

@@ -57,9 +57,15 @@ std::optional<wal::Record> SlotCursor::read_record(Lsn limit_lsn) {
   return record;
 }
 
+void SlotCursor::skip_past(const wal::Record& record) {
+  acquisition_.check_validity();
+  reader_.skip_to(record.end_lsn);
+  open_transactions_.track_record(record);
+}
+
 SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisition, Lsn start_lsn,
                        Lsn end_lsn, const decoding::PluginOptions& options,
-                       decoding::MessageSink& sink)
+                       decoding::MessageSink& sink, uint64_t message_format_id)
     : acquisition_(acquisition),
       confirmed_lsn_(acquisition_.get_slot().confirmed_lsn),
       start_lsn_(std::max(start_lsn, confirmed_lsn_)),
@@ -68,7 +74,8 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
       wal_(session.get_node().get_wal()),
       backfill_(acquisition_.get_slot(), session.get_node().get_database().get_catalog_history()),
       decoder_(session.get_node().get_database().get_catalog_history(),
-               acquisition_.get_slot().plugin, options, sink, make_environment(session)),
+               acquisition_.get_slot().plugin, options, sink,
+               make_environment(session, message_format_id)),
       requester_(session.get_node().get_database(), acquisition_, backfill_,
                  decoding::make_selection_options(options), session.get_role_oid()) {
   // The acquire record of a cluster slot follows each LSN that any node has given to a client. For
@@ -83,7 +90,8 @@ bool SlotReader::request_backfill() {
          requester_.submit_requests(std::max(position_.lsn, confirmed_lsn_), is_peek_);
 }
 
-decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
+decoding::DecoderEnvironment SlotReader::make_environment(Session& session,
+                                                          uint64_t message_format_id) {
   const auto format_default = [&session](const catalog::Catalog& catalog,
                                          const catalog::Column& column) {
     sql::DisplayOptions options = sql::make_display_options(catalog, session);
@@ -104,6 +112,8 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
           .store = &session.get_node().get_database().get_store(),
           .is_cluster_slot = acquisition_.get_slot().scope == slot::Scope::kCluster,
           .slot_start_lsn = acquisition_.get_slot().start_lsn,
+          .shard = acquisition_.get_slot().shard,
+          .message_format_id = message_format_id,
           .read_limiter = &cursor_.get_memory(),
           .spill_directory = &session.get_node().get_database().get_spill_directory(),
           .search_path = session.get_search_path(),
@@ -113,14 +123,14 @@ decoding::DecoderEnvironment SlotReader::make_environment(Session& session) {
           .check_select_privilege = check_select_privilege};
 }
 
-std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
-                                                       const DecodeFunction& decode_record) {
+std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn) {
   std::optional<wal::RecordType> type = wal::RecordType::kCommit;
   try {
     if (is_inside_transaction()) {
       continue_transaction();
     } else {
-      type = decode_next_record(limit_lsn, decode_record);
+      acquisition_.retain_values(std::max(position_.lsn, start_lsn_));
+      type = batch_ ? decode_batch_records() : decode_next_record(limit_lsn);
     }
   } catch (const decoding::RowFilterError& error) {
     if (is_peek_) {
@@ -143,40 +153,90 @@ std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn,
 }
 
 void SlotReader::release_memory() {
+  batch_ = nullptr;
   decoder_.release_memory();
   cursor_.release_memory();
 }
 
-std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn,
-                                                              const DecodeFunction& decode_record) {
-  acquisition_.retain_values(std::max(position_.lsn, start_lsn_));
-  const auto record = cursor_.read_record(limit_lsn);
-  if (!record || record->end_lsn > end_lsn_) {
-    return std::nullopt;
-  }
-  if (record->end_lsn > start_lsn_) {
-    if (record->type == wal::RecordType::kCommit) {
-      const Lsn begin_lsn = wal::split_chunked_payload(record->payload).begin_lsn;
+void SlotReader::decode_record(const wal::Record& record, const auto& call_decoder) {
+  if (record.end_lsn > start_lsn_) {
+    if (record.type == wal::RecordType::kCommit) {
+      const Lsn begin_lsn = wal::split_chunked_payload(record.payload).begin_lsn;
       acquisition_.retain_wal(begin_lsn);
-      acquisition_.count_transaction(record->end_lsn - begin_lsn);
-    } else if (record->type == wal::RecordType::kRichTransaction) {
-      acquisition_.count_transaction(record->payload.size());
+      acquisition_.count_transactions(1, record.end_lsn - begin_lsn);
+    } else if (record.type == wal::RecordType::kRichTransaction) {
+      acquisition_.count_transactions(1, record.payload.size());
     }
-    read_slot_wal(acquisition_, [&] { decode_record(decoder_, *record); });
-    if (record->type == wal::RecordType::kSlot && is_inside_transaction()) {
+    read_slot_wal(acquisition_, call_decoder);
+    if (record.type == wal::RecordType::kSlot && is_inside_transaction()) {
       acquisition_.retain_wal(position_.restart_lsn);
     }
-  } else if (record->end_lsn > confirmed_lsn_) {
+  } else if (record.end_lsn > confirmed_lsn_) {
     read_slot_wal(acquisition_,
-                  [&] { backfill_.skip_record(*record, wal_, &cursor_.get_memory()); });
+                  [&] { backfill_.skip_record(record, wal_, &cursor_.get_memory()); });
   }
-  if (record->type == wal::RecordType::kSlot) {
+  if (record.type == wal::RecordType::kSlot) {
     requester_.check_selection();
   }
   if (!is_inside_transaction()) {
     position_ = cursor_.get_position();
   }
+}
+
+std::optional<wal::RecordType> SlotReader::decode_next_record(Lsn limit_lsn) {
+  const auto record = cursor_.read_record(limit_lsn);
+  if (!record || record->end_lsn > end_lsn_) {
+    return std::nullopt;
+  }
+  decode_record(*record, [&] { decoder_.decode_record(*record); });
   return record->type;
+}
+
+const std::shared_ptr<const decoding::SharedBatch>& SlotReader::enter_batch(BatchCache& cache,
+                                                                            Lsn limit_lsn) {
+  if (!batch_ && position_.lsn >= start_lsn_ && position_.lsn < limit_lsn &&
+      !is_inside_transaction() && !is_copying()) {
+    batch_ =
+        read_slot_wal(acquisition_, [&] { return cache.find_batch(position_.lsn, limit_lsn); });
+    batch_index_ = batch_ ? batch_->find_record_index(position_.lsn) : 0;
+  }
+  return batch_;
+}
+
+wal::RecordType SlotReader::decode_batch_records() {
+  runtime::yield_if_due();
+  const bool is_shared = decoder_.can_decode_batch(*batch_);
+  if (is_shared && selected_lsn_ != position_.lsn) {
+    if (const size_t end_index = decoder_.skip_records(*batch_, batch_index_);
+        end_index != batch_index_) {
+      const bool is_at_end = end_index == batch_->get_records().size();
+      const wal::RecordType type = skip_records(end_index);
+      selected_lsn_ = is_at_end ? kInvalidLsn : position_.lsn;
+      return type;
+    }
+  }
+  const wal::Record record = batch_->get_records()[batch_index_].contents;
+  cursor_.skip_past(record);
+  decode_record(record, [&] {
+    is_shared ? decoder_.decode_record(*batch_, batch_index_) : decoder_.decode_record(record);
+  });
+  if (++batch_index_ == batch_->get_records().size() || is_inside_transaction()) {
+    batch_ = nullptr;
+  }
+  return record.type;
+}
+
+wal::RecordType SlotReader::skip_records(size_t end_index) {
+  const wal::Record last_record = batch_->get_records()[end_index - 1].contents;
+  cursor_.skip_past(last_record);
+  position_ = cursor_.get_position();
+  acquisition_.retain_values(position_.lsn);
+  const auto totals = batch_->count_transactions(std::exchange(batch_index_, end_index), end_index);
+  acquisition_.count_transactions(totals.count, totals.payload_size);
+  if (end_index == batch_->get_records().size()) {
+    batch_ = nullptr;
+  }
+  return totals.count != 0 ? wal::RecordType::kRichTransaction : last_record.type;
 }
 
 void SlotReader::continue_transaction() {

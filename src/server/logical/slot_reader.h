@@ -3,6 +3,7 @@
 #include "decoding/decoder.h"
 #include "node/slot_service.h"
 #include "server/logical/backfill_requester.h"
+#include "server/logical/batch_cache.h"
 #include "server/logical/decoding_memory.h"
 #include "wal/open_transactions.h"
 #include "wal/reader.h"
@@ -20,6 +21,10 @@ class SlotCursor {
 
   // Like wal::Reader::read_record. Throws 55000 once the slot is unusable.
   std::optional<wal::Record> read_record(Lsn limit_lsn);
+
+  // Continues after `record`, which was read elsewhere. No record between the position and it may
+  // begin or end a chunked transaction. Throws like read_record.
+  void skip_past(const wal::Record& record);
 
   // Returns the end of the last record, and the restart_lsn that goes with confirming it.
   slot::SlotPosition get_position() const {
@@ -44,20 +49,28 @@ class SlotCursor {
 // `acquisition` and `sink` must outlive it.
 class SlotReader {
  public:
-  using DecodeFunction = std::function<void(decoding::Decoder&, const wal::Record&)>;
-
   // Skips the transactions that end at or before `start_lsn` or the slot's confirmed position.
-  // Stops permanently before the first record that ends after `end_lsn`.
+  // Stops permanently before the first record that ends after `end_lsn`. See
+  // decoding::DecoderEnvironment for `message_format_id`.
   SlotReader(Session& session, node::SlotService::Acquisition& acquisition, Lsn start_lsn,
-             Lsn end_lsn, const decoding::PluginOptions& options, decoding::MessageSink& sink);
+             Lsn end_lsn, const decoding::PluginOptions& options, decoding::MessageSink& sink,
+             uint64_t message_format_id = 0);
 
   // Passes the next record's transaction, if it has one, to the sink; a chunked transaction takes
   // several calls. Returns the record's type, or nullopt at `limit_lsn`, which the node must have
-  // applied. Throws 55000 once the slot is unusable. A `decode_record` function may produce the
-  // output without the decoder.
-  std::optional<wal::RecordType> decode_step(
-      Lsn limit_lsn, const DecodeFunction& decode_record = &decoding::Decoder::decode_record);
+  // applied. Throws 55000 once the slot is unusable. In a batch, a step can instead pass several
+  // records without output, and then returns kRichTransaction if one of them has that type.
+  std::optional<wal::RecordType> decode_step(Lsn limit_lsn);
   bool is_inside_transaction() const { return decoder_.is_inside_transaction(); }
+
+  // Makes the next step read from a batch of `cache`, if it has one, and returns that or null. A
+  // batch can extend past `limit_lsn` and `end_lsn`.
+  const std::shared_ptr<const decoding::SharedBatch>& enter_batch(BatchCache& cache, Lsn limit_lsn);
+  size_t get_batch_index() const { return batch_index_; }  // That after the last step's records.
+
+  // A step for the records of the batch up to `end_index`, whose output the caller has sent.
+  wal::RecordType skip_records(size_t end_index);
+  const decoding::Decoder& get_decoder() const { return decoder_; }
 
   // A peek may have other options than the slot's consumer, so a failing row filter only throws
   // its error.
@@ -83,9 +96,10 @@ class SlotReader {
   bool has_binary_output() const { return decoder_.has_binary_output(); }
 
  private:
-  decoding::DecoderEnvironment make_environment(Session& session);
-  std::optional<wal::RecordType> decode_next_record(Lsn limit_lsn,
-                                                    const DecodeFunction& decode_record);
+  decoding::DecoderEnvironment make_environment(Session& session, uint64_t message_format_id);
+  std::optional<wal::RecordType> decode_next_record(Lsn limit_lsn);
+  wal::RecordType decode_batch_records();
+  void decode_record(const wal::Record& record, const auto& call_decoder);
   void continue_transaction();
 
   node::SlotService::Acquisition& acquisition_;
@@ -99,6 +113,10 @@ class SlotReader {
   decoding::Decoder decoder_;
   BackfillRequester requester_;
   bool is_peek_ = false;
+
+  std::shared_ptr<const decoding::SharedBatch> batch_;  // If set, it has the next record.
+  size_t batch_index_ = 0;
+  Lsn selected_lsn_ = kInvalidLsn;  // The start of the record at which the decoder's skip stopped.
 };
 
 // After a loss of history, new commits reuse LSNs. Throws 55000 if the slot is unused, so that it

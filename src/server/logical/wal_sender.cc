@@ -50,7 +50,7 @@ constexpr Duration kIdleProgressInterval = 1s;
 // A wakeup and a send cost more than the decoding of a transaction. Each stream therefore sends at
 // most once per interval, which grows with the number of streams (journal/shared-decoding.md).
 constexpr Duration kSendIntervalPerStream = 50us;
-constexpr Duration kMaxSendInterval = 10ms;
+constexpr Duration kMaxSendInterval = 50ms;
 
 // A terminated stream buffers the rest of its transaction up to this size, so that it releases the
 // slot at once. The client then has this time to read the buffer and the error.
@@ -77,7 +77,17 @@ void send_final_output(runtime::Transport& transport, QueuedOutput& output, cons
   }
 }
 
-std::vector<std::string> describe_output_format(const std::string& plugin_name,
+Duration get_send_interval() {
+  return std::min(kSendIntervalPerStream * stream_count.load(), kMaxSendInterval);
+}
+
+// All streams use the same instants, so that one timer expiry serves them all.
+TimePoint get_round_time(TimePoint now, Duration interval) {
+  return now - now.time_since_epoch() % interval;
+}
+
+// Lists what determines the message of a change, or with `includes_selection` the whole output.
+std::vector<std::string> describe_output_format(const slot::Slot& slot, bool includes_selection,
                                                 const decoding::PluginOptions& options,
                                                 Session& session) {
   const Settings& settings = session.get_settings();
@@ -85,12 +95,15 @@ std::vector<std::string> describe_output_format(const std::string& plugin_name,
   std::vector<std::string> format = session.get_search_path();
   format.insert(
       format.begin(),
-      {plugin_name, settings.get_text(Setting::kTimeZone),
+      {slot.plugin, settings.get_text(Setting::kTimeZone),
        settings.get_text(Setting::kExtraFloatDigits), settings.get_text(Setting::kDateStyle),
        settings.get_text(Setting::kIntervalStyle), std::to_string(format.size())});
+  format.push_back(includes_selection ? slot::format_shard(slot.shard) : "");
   for (const auto& [name, value] : options) {
-    format.push_back(name);
-    format.push_back(value ? "=" + *value : "");
+    if (includes_selection || name != "publication_names") {
+      format.push_back(name);
+      format.push_back(value ? "=" + *value : "");
+    }
   }
   return format;
 }
@@ -106,9 +119,15 @@ class WalSender final : private decoding::MessageSink {
         timeout_(session.get_settings().get_duration(Setting::kWalSenderTimeout)),
         acquisition_(session.get_node().get_slot_service(), session.get_slot_user(),
                      command.slot_name),
-        reader_(session, acquisition_, command.start_lsn, kMaxLsn, command.plugin_options, *this),
         slot_(acquisition_.get_slot()),
-        output_cache_(describe_output_format(slot_.plugin, command.plugin_options, session)),
+        message_format_id_(intern_format(describe_output_format(slot_, /*includes_selection=*/false,
+                                                                command.plugin_options, session))),
+        reader_(session, acquisition_, command.start_lsn, kMaxLsn, command.plugin_options, *this,
+                *message_format_id_),
+        batch_cache_(session.get_node().get_wal(),
+                     session.get_node().get_database().get_catalog_history()),
+        output_cache_(describe_output_format(slot_, /*includes_selection=*/true,
+                                             command.plugin_options, session)),
         restart_points_{reader_.get_position()},
         confirmed_lsn_(slot_.confirmed_lsn) {
     status_.is_streaming = true;
@@ -176,10 +195,12 @@ class WalSender final : private decoding::MessageSink {
 
   void write_message(Lsn lsn, Xid, std::string_view bytes, bool is_metadata) override {
     write_header(is_metadata ? kInvalidLsn : lsn, bytes.size());
+    output_cache_.record_bytes(bytes);
     write_message_end(bytes);
   }
 
   void write_long_message(Lsn lsn, Xid, decoding::OutputQueue& blocks) override {
+    output_cache_.finish_recording();
     write_header(lsn, blocks.get_size());
     send_message_end([&] {
       for (std::string block; !blocks.is_empty(); block.clear()) {
@@ -193,12 +214,20 @@ class WalSender final : private decoding::MessageSink {
   void write_header(Lsn lsn, size_t size) {
     last_message_position_ = reader_.get_lsn();
     has_transaction_output_ = true;
-    const uint64_t fields[] = {swap_bytes(lsn), swap_bytes(lsn), swap_bytes<uint64_t>(batch_time_)};
-    ByteWriter writer(output_.get_buffer());
-    writer.write_fixed(BackendType::kCopyData);
-    writer.write_big_endian<uint32_t>(sizeof(uint32_t) + 1 + sizeof(fields) + size);
-    writer.write_fixed(kXLogData);
-    writer.write_bytes({reinterpret_cast<const char*>(fields), sizeof(fields)});
+    const struct [[gnu::packed]] {
+      BackendType type;
+      uint32_t size;
+      char data_type;
+      uint64_t start_lsn, end_lsn, send_time;
+    } header = {BackendType::kCopyData,
+                swap_bytes<uint32_t>(sizeof(header) - sizeof(header.type) + size),
+                kXLogData,
+                swap_bytes(lsn),
+                swap_bytes(lsn),
+                swap_bytes<uint64_t>(batch_time_)};
+    const std::string_view bytes(reinterpret_cast<const char*>(&header), sizeof(header));
+    output_.get_buffer() += bytes;
+    output_cache_.record_bytes(bytes);
     is_inside_message_ = true;
   }
 
@@ -212,7 +241,6 @@ class WalSender final : private decoding::MessageSink {
   }
 
   void send_message_end(const std::function<void()>& write_end) {
-    is_transaction_buffered_ = false;
     // Not after the flush: if this is the commit, its confirmation would exceed reader_.get_lsn().
     read_client_messages();
     write_end();
@@ -236,7 +264,6 @@ class WalSender final : private decoding::MessageSink {
   void flush_output() {
     if (!output_.try_flush()) {
       reader_.release_memory();
-      output_cache_.release_block();
       wait_for_client();
     }
     if (!output_.is_backlogged()) {
@@ -308,14 +335,12 @@ class WalSender final : private decoding::MessageSink {
   bool wait_for_work(TimePoint next_timer) {
     runtime::Transport& transport = connection_.get_transport();
     const TimePoint now = get_monotonic_time();
-    const Duration interval =
-        std::min(kSendIntervalPerStream * stream_count.load(), kMaxSendInterval);
+    const Duration interval = get_send_interval();
     bool has_waited = false;
     const runtime::WaitScope scope(runtime::WaitEvent::kNewWal);
     // At a lower rate of commits, the timer would only add a wakeup.
     if (now - std::exchange(last_wait_time_, now) < 2 * interval) {
-      // All streams use the same instants, so that one timer expiry serves them all.
-      const TimePoint send_time = now + interval - now.time_since_epoch() % interval;
+      const TimePoint send_time = get_round_time(now, interval) + interval;
       for (; get_monotonic_time() < send_time; has_waited = true) {
         if (transport.wait_readable(send_time)) {
           return true;
@@ -333,36 +358,71 @@ class WalSender final : private decoding::MessageSink {
   bool decode_batch() {
     batch_time_ = get_wall_time();
     buffer_size_ = DecodingMemory::get_buffer_size();
-    const Lsn limit_lsn = applied_watermark_.get_lsn();
+    const Lsn limit_lsn = batch_cache_.get_round_limit(
+        get_round_time(get_monotonic_time(), get_send_interval()), applied_watermark_.get_lsn());
     const bool is_background = reader_.is_copying() || limit_lsn > reader_.get_lsn() + kMaxLiveLag;
     runtime::Task::get_current().set_workload_class(
         is_background ? runtime::WorkloadClass::kBackground : runtime::WorkloadClass::kStream);
     const Lsn batch_end_lsn = reader_.get_lsn() + kBatchSize;
-    Lsn record_start_lsn = reader_.get_lsn();
-    Lsn output_end_lsn = kInvalidLsn;
-    const SlotReader::DecodeFunction decode_record = [this](decoding::Decoder& decoder,
-                                                            const wal::Record& record) {
-      write_record(decoder, record);
-    };
-    while (const auto type = reader_.decode_step(limit_lsn, decode_record)) {
-      if (reader_.is_inside_transaction()) {
-        break;
-      }
-      has_unreported_transaction_ |=
-          *type == wal::RecordType::kRichTransaction || *type == wal::RecordType::kCommit;
-      queued_record_lsn_ =
-          output_.is_backlogged() ? std::min(queued_record_lsn_, record_start_lsn) : kMaxLsn;
-      output_end_lsn = has_transaction_output_ ? reader_.get_lsn() : output_end_lsn;
-      update_restart_points(std::exchange(record_start_lsn, reader_.get_lsn()));
-      if (reader_.get_lsn() >= batch_end_lsn || output_.is_backlogged()) {
-        break;
-      }
+    output_end_lsn_ = kInvalidLsn;
+    // A stream that stopped inside a shared batch would split the output that others reuse.
+    while (decode_step(limit_lsn) && !output_.is_backlogged() &&
+           (reader_.get_lsn() < batch_end_lsn || output_cache_.is_recording())) {
     }
+    output_cache_.finish_recording();
     status_.sent_lsn = reader_.get_lsn();
-    if (output_end_lsn != kInvalidLsn) {
-      sample_lags(output_end_lsn);
+    if (output_end_lsn_ != kInvalidLsn) {
+      sample_lags(output_end_lsn_);
     }
     return reader_.get_lsn() >= limit_lsn;
+  }
+
+  // Returns false at `limit_lsn`, and inside a transaction.
+  bool decode_step(Lsn limit_lsn) {
+    if (const auto& batch = reader_.enter_batch(batch_cache_, limit_lsn);
+        batch && !output_cache_.is_recording() && output_cache_.has_other_streams()) {
+      const auto output = output_cache_.find_output(*batch, reader_.get_batch_index(), batch_time_);
+      if (output && reader_.get_decoder().can_reuse_output(output->dependencies)) {
+        write_shared_output(*output,
+                            batch->get_records()[output->last_message_index].contents.start_lsn);
+        return true;
+      }
+      output_cache_.start_recording(batch, reader_.get_batch_index(), batch_time_);
+    }
+    const Lsn record_start_lsn = reader_.get_lsn();
+    const std::optional<wal::RecordType> type = reader_.decode_step(limit_lsn);
+    if (!type || reader_.is_inside_transaction()) {
+      return false;
+    }
+    if (output_cache_.is_recording()) {
+      output_cache_.record_step(reader_.get_batch_index(),
+                                reader_.get_decoder().get_output_dependencies());
+    }
+    finish_step(*type, record_start_lsn);
+    return true;
+  }
+
+  // `last_record_lsn` is the start of the record of the last message.
+  void write_shared_output(const OutputCache::Output& output, Lsn last_record_lsn) {
+    runtime::yield_after_long_step();
+    if (!output.bytes.empty()) {
+      acquisition_.check_validity();
+      write_message_end(output.bytes);
+      has_transaction_output_ = true;
+      finish_step(reader_.skip_records(output.last_message_index + 1), last_record_lsn);
+    }
+    if (const Lsn lsn = reader_.get_lsn(); reader_.get_batch_index() < output.end_index) {
+      finish_step(reader_.skip_records(output.end_index), lsn);
+    }
+  }
+
+  void finish_step(wal::RecordType type, Lsn record_start_lsn) {
+    has_unreported_transaction_ |=
+        type == wal::RecordType::kRichTransaction || type == wal::RecordType::kCommit;
+    queued_record_lsn_ =
+        output_.is_backlogged() ? std::min(queued_record_lsn_, record_start_lsn) : kMaxLsn;
+    output_end_lsn_ = has_transaction_output_ ? reader_.get_lsn() : output_end_lsn_;
+    update_restart_points(record_start_lsn);
   }
 
   // Call it after each record.
@@ -382,29 +442,6 @@ class WalSender final : private decoding::MessageSink {
       restart_points_.pop_back();
     }
     restart_points_.push_back(point);
-  }
-
-  void write_record(decoding::Decoder& decoder, const wal::Record& record) {
-    if (!output_cache_.has_other_streams() || record.type != wal::RecordType::kRichTransaction) {
-      decoder.decode_record(record);
-      return;
-    }
-    std::string& output = output_.get_buffer();
-    if (const OutputCache::Entry* entry = output_cache_.find_entry(record.start_lsn, batch_time_);
-        entry != nullptr && decoder.can_reuse_output(entry->dependencies)) {
-      const bool has_output = !entry->bytes.empty();
-      write_message_end(entry->bytes);
-      has_transaction_output_ |= has_output;
-      return;
-    }
-    const size_t start_offset = output.size();
-    is_transaction_buffered_ = true;
-    decoder.decode_record(record);
-    if (const auto* dependencies = decoder.get_output_dependencies();
-        dependencies != nullptr && is_transaction_buffered_) {
-      output_cache_.add_entry(record.start_lsn, *dependencies,
-                              std::string_view(output).substr(start_offset), batch_time_);
-    }
   }
 
   // Returns the time at which the next timer is due.
@@ -542,10 +579,11 @@ class WalSender final : private decoding::MessageSink {
   uint64_t node_settings_version_ = 0;
   Duration timeout_;  // Zero disables it.
   node::SlotService::Acquisition acquisition_;
-  SlotReader reader_;
   const slot::Slot& slot_;
+  const std::shared_ptr<const uint64_t> message_format_id_;
+  SlotReader reader_;
+  BatchCache batch_cache_;
   OutputCache output_cache_;
-  bool is_transaction_buffered_ = false;  // No flush has followed the current transaction's start.
 
   // Record boundaries, ascending; the first is at or before confirmed_lsn_. A client can confirm
   // any LSN, but reading must restart at a boundary.
@@ -553,6 +591,7 @@ class WalSender final : private decoding::MessageSink {
   Lsn confirmed_lsn_;
   const Lsn initial_confirmed_lsn_ = confirmed_lsn_;
   Lsn last_message_position_ = kInvalidLsn;  // reader_.get_lsn() when the last message was written.
+  Lsn output_end_lsn_ = kInvalidLsn;         // Of the last record of this batch that had output.
   Lsn reported_lsn_ = kInvalidLsn;
   bool has_transaction_output_ = false;
   bool is_keepalive_requested_ = false;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "slot/shard.h"
 #include "types/datetime_style.h"
 #include "types/identifier.h"
 #include "types/text.h"
@@ -58,6 +59,10 @@ std::string normalize_tablespace(std::string_view text) {
 
 std::string normalize_date_style(std::string_view text) {
   return types::format_date_style(types::parse_date_style(text));
+}
+
+std::string normalize_shard(std::string_view text) {
+  return slot::format_shard(slot::parse_shard(text));
 }
 
 std::string normalize_search_path(std::string_view text) {
@@ -114,6 +119,9 @@ constexpr SettingDefinition kDefinitions[] = {
     {"logical_slot_backfill", kUser, kBoolean, "off",
      "Makes new logical slots deliver the existing rows too."},
     {"logical_slot_scope", kUser, kEnum, "cluster", "Scope of new logical slots.", "cluster,local"},
+    {"logical_slot_shard", kUser, kString, "",
+     "The shard INDEX/COUNT of the rows that new logical slots deliver.", "", 0, 0,
+     normalize_shard},
     {"max_connections", kReloadable, kInteger, "10000", "Maximum number of sessions.", "", 1},
     {"max_peer_wal_keep_size", kReloadable, kSize, "-1",
      "Maximum WAL retained for a member that lags; with -1, only disk space limits it.", "MB", -1,

@@ -34,6 +34,7 @@ enum class Setting : uint16_t {
   kLogMinDurationStatement,
   kLogicalSlotBackfill,
   kLogicalSlotScope,  // "cluster" or "local"
+  kLogicalSlotShard,
   kMaxConnections,
   kMaxPeerWalKeepSize,
   kMaxReplicationSlots,

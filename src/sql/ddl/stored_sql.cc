@@ -45,6 +45,7 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "txid_snapshot_xmin",
     "txid_visible_in_snapshot",
     "walshift_alter_node",
+    "walshift_compute_shard",
     "walshift_reset_cluster_setting",
     "walshift_resync_table",
     "walshift_set_cluster_setting",
