@@ -74,8 +74,13 @@ std::deque<Attempt> run_pool(const SessionOptions& options, std::span<Connection
       timer_time = now + kTimerInterval;
       std::ranges::for_each(sessions, [&](Session& session) { session.handle_timer(now); });
     }
-    const Seconds delay =
-        std::min(timer_time, can_begin() ? arrival_time : timer_time) - get_time();
+    auto& unsent = pool.unsent_steps;
+    for (; !unsent.empty() && unsent.front().first <= now; unsent.pop_front()) {
+      unsent.front().second->send_step();
+    }
+    const Seconds delay = std::min({timer_time, can_begin() ? arrival_time : timer_time,
+                                    unsent.empty() ? timer_time : unsent.front().first}) -
+                          get_time();
     const timespec timeout{0, std::lround(std::max(0.0, delay.count()) * 1e9)};
     const int count =
         epoll_pwait2(pool.epoll_descriptor, events.data(), events.size(), &timeout, nullptr);
@@ -156,6 +161,12 @@ int main(int argc, char** argv) {
   app.add_option("--response-timeout-ms", options.session.response_timeout_ms,
                  "How long a session waits for a response before it reconnects")
       ->check(CLI::PositiveNumber);
+  app.add_option("--round-trip-us", options.session.round_trip_us,
+                 "A delay before each statement, in place of a network")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--sku-offset", workload.sku_offset,
+                 "Rotates the skus, of which the first is otherwise the busiest")
+      ->check(CLI::NonNegativeNumber);
   app.add_flag("--uniform-skus", workload.has_uniform_skus, "Order every sku equally often");
   app.add_flag("--ignore-results", options.session.ignores_results,
                "Accept any command tag and row, as ceiling_server needs");

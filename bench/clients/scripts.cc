@@ -167,8 +167,11 @@ Attempt TransactionSource::draw_transaction(Time scheduled_time) {
   if (is_checkout || attempt.script == Script::kOrder) {
     const int key_count =
         is_checkout ? draw_uniform(1, 3) : (options_.workload == Workload::kBasketMix ? 3 : 1);
-    std::generate_n(attempt.keys.begin(), key_count,
-                    [&] { return permute_rank(sku_ranks_(random_), kSkuCount); });
+    std::generate_n(attempt.keys.begin(), key_count, [&] {
+      return 1 +
+             (permute_rank(sku_ranks_(random_), kSkuCount) - 1 + options_.sku_offset % kSkuCount) %
+                 kSkuCount;
+    });
     std::sort(attempt.keys.begin(), attempt.keys.begin() + key_count);
     attempt.value = draw_uniform(1, is_checkout ? kShopperCount : kCustomerCount);
     attempt.increment = draw_uniform(1, 5);

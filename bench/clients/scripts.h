@@ -22,6 +22,7 @@ struct WorkloadOptions {
   Workload workload = Workload::kMix;
   int parcel_count = 1'000'000;
   int hot_parcel_count = 0;
+  int sku_offset = 0;
   bool has_uniform_skus = false;
 };
 

@@ -53,7 +53,16 @@ void Session::begin_attempt() {
   pool_.source.draw_checkout_id(attempt_);
   step_index_ = 0;
   step_ = make_step(attempt_, step_index_, pool_.options.workload);
-  send_step();
+  send_step_after_delay();
+}
+
+void Session::send_step_after_delay() {
+  if (pool_.options.round_trip_us == 0) {
+    return send_step();
+  }
+  state_ = State::kUnsent;
+  pool_.unsent_steps.emplace_back(
+      get_time() + std::chrono::microseconds(pool_.options.round_trip_us), this);
 }
 
 void Session::send_step() {
@@ -112,7 +121,7 @@ void Session::handle_timer(Time now) {
     }
     disconnect();
     retry_transaction();
-  } else if (state_ != State::kIdle && now >= deadline_) {
+  } else if (state_ != State::kIdle && state_ != State::kUnsent && now >= deadline_) {
     state_ == State::kDelayed ? begin_attempt() : finish_response(/*is_connected=*/false);
   }
 }
@@ -163,7 +172,7 @@ void Session::finish_response(bool is_connected) {
     attempt_.order_id = std::stoll(PQgetvalue(result_.get(), 0, 0));
   }
   step_ = make_step(attempt_, ++step_index_, pool_.options.workload);
-  send_step();
+  send_step_after_delay();
 }
 
 void Session::fail_attempt() {

@@ -13,6 +13,7 @@ struct SessionOptions {
   std::string dsn;
   WorkloadOptions workload;
   int response_timeout_ms = 60'000;
+  int round_trip_us = 0;
   bool ignores_results = false;
 };
 
@@ -25,6 +26,7 @@ struct Pool {
   TransactionSource source;
   std::deque<Session*> idle_sessions;
   std::deque<Attempt> history;
+  std::deque<std::pair<Time, Session*>> unsent_steps;  // With the time of each send, ascending.
 };
 
 // Runs one transaction at a time without blocking, and retries and reconnects until it has
@@ -35,16 +37,17 @@ class Session {
 
   void begin_transaction(const Attempt& transaction);
   void handle_input();
+  void send_step();
 
   // Call it every few milliseconds, for timeouts, retries and reconnections.
   void handle_timer(Time now);
 
  private:
-  enum class State : uint8_t { kIdle, kDelayed, kConnecting, kPreparing, kExecuting };
+  enum class State : uint8_t { kIdle, kDelayed, kConnecting, kUnsent, kPreparing, kExecuting };
 
   void retry_transaction();
   void begin_attempt();
-  void send_step();
+  void send_step_after_delay();
   void finish_response(bool is_connected);
   bool is_result_expected() const;
   void fail_attempt();

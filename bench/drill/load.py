@@ -36,6 +36,8 @@ class PoolOptions(NamedTuple):
     workload: str = "mix"
     idle_session_count: int = 0
     ignores_results: bool = False
+    round_trip_us: int = 0
+    sku_offset: int = 0
 
 
 class LoadGenerator:
@@ -67,6 +69,7 @@ def start_load(walshift_binary: Path, server: Server, options: PoolOptions,
              f"--response-timeout-ms={options.response_timeout_seconds * 1000}",
              f"--hot-parcels={options.hot_parcel_count}",
              f"--workload={options.workload}", f"--idle-sessions={options.idle_session_count}",
+             f"--round-trip-us={options.round_trip_us}", f"--sku-offset={options.sku_offset}",
              *(["--ignore-results"] if options.ignores_results else []),
              *(["--uniform-skus"] if options.has_uniform_skus else [])],
             env={**os.environ, "LOAD_GENERATOR_DSN": server.dsn,
