@@ -1,8 +1,24 @@
 #include "transaction/lock/amount.h"
 
+#include <fmt/format.h>
+
 #include "types/numeric.h"
 
 namespace walshift::transaction {
+
+Amount::Amount(types::Value value) {
+  if (value.get_kind() == types::Value::Kind::kInteger) {
+    integer_ = value.get_integer();
+  } else {
+    numeric_ = std::move(value);
+  }
+}
+
+Amount Amount::from_integer(__int128 number) {
+  Amount amount;
+  amount.integer_ = number;
+  return amount;
+}
 
 std::optional<Amount> Amount::from_value(const types::Value& value) {
   constexpr size_t kMaxTextSize = 100;
@@ -13,23 +29,25 @@ std::optional<Amount> Amount::from_value(const types::Value& value) {
 }
 
 types::Value Amount::to_numeric() const {
-  return is_integer() ? types::make_numeric(value_.get_integer()) : value_;
+  if (is_bigint()) {
+    return types::make_numeric(static_cast<int64_t>(integer_));
+  }
+  return is_integer() ? types::parse_numeric(fmt::format("{}", integer_)) : numeric_;
 }
 
 types::Value Amount::add_to_value(const types::Value& value, Oid type) const {
   const Amount sum = Amount(value) + *this;
-  if (sum.is_integer() || type == types::kNumeric) {
-    return sum.value_;
+  if (type == types::kNumeric) {
+    return sum.to_numeric();
   }
-  return types::Value::from_integer(
-      static_cast<int64_t>(types::convert_numeric_to_integer(sum.value_)));
+  return types::Value::from_integer(static_cast<int64_t>(
+      sum.is_integer() ? sum.integer_ : types::convert_numeric_to_integer(sum.numeric_)));
 }
 
 Amount operator+(const Amount& left, const Amount& right) {
-  if (int64_t sum = 0;
-      left.is_integer() && right.is_integer() &&
-      !__builtin_add_overflow(left.value_.get_integer(), right.value_.get_integer(), &sum)) {
-    return sum;
+  if (__int128 sum = 0; left.is_integer() && right.is_integer() &&
+                        !__builtin_add_overflow(left.integer_, right.integer_, &sum)) {
+    return Amount::from_integer(sum);
   }
   return Amount(types::add_numerics(left.to_numeric(), right.to_numeric()));
 }
@@ -37,17 +55,16 @@ Amount operator+(const Amount& left, const Amount& right) {
 Amount operator-(const Amount& left, const Amount& right) { return left + right * -1; }
 
 Amount operator*(const Amount& left, const Amount& right) {
-  if (int64_t product = 0;
-      left.is_integer() && right.is_integer() &&
-      !__builtin_mul_overflow(left.value_.get_integer(), right.value_.get_integer(), &product)) {
-    return product;
+  if (__int128 product = 0; left.is_integer() && right.is_integer() &&
+                            !__builtin_mul_overflow(left.integer_, right.integer_, &product)) {
+    return Amount::from_integer(product);
   }
   return Amount(types::multiply_numerics(left.to_numeric(), right.to_numeric()));
 }
 
 std::strong_ordering operator<=>(const Amount& left, const Amount& right) {
   return left.is_integer() && right.is_integer()
-             ? left.value_.get_integer() <=> right.value_.get_integer()
+             ? left.integer_ <=> right.integer_
              : types::compare_numerics(left.to_numeric(), right.to_numeric()) <=> 0;
 }
 

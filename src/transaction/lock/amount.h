@@ -8,11 +8,11 @@
 
 namespace walshift::transaction {
 
-// An exact, finite number. Arithmetic uses 64-bit integers until it overflows, and numeric from
+// An exact, finite number. Arithmetic uses 128-bit integers until it overflows, and numeric from
 // then on, so the sum of many reservations cannot wrap around.
 class Amount {
  public:
-  Amount(int64_t number = 0) : value_(types::Value::from_integer(number)) {}
+  Amount(int64_t number = 0) : integer_(number) {}
 
   // `value` is an integer or a numeric. Returns nullopt for NULL, NaN, an infinity, or a number so
   // long that its arithmetic could yield.
@@ -31,11 +31,14 @@ class Amount {
   void operator-=(const Amount& other) { *this = *this - other; }
 
  private:
-  explicit Amount(types::Value value) : value_(std::move(value)) {}
+  explicit Amount(types::Value value);
+  static Amount from_integer(__int128 number);
 
-  bool is_integer() const { return value_.get_kind() == types::Value::Kind::kInteger; }
+  bool is_integer() const { return numeric_.is_null(); }
+  bool is_bigint() const { return is_integer() && integer_ == static_cast<int64_t>(integer_); }
 
-  types::Value value_;
+  __int128 integer_ = 0;  // The bounds that a bigint's range implies exceed 64 bits.
+  types::Value numeric_;  // NULL for an integer.
 };
 
 }  // namespace walshift::transaction

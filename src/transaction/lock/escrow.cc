@@ -70,7 +70,7 @@ bool Escrow::is_satisfied(const BoundedSum& bounded_sum) {
     const Column& column = get_column(term.column_index);
     lowest.amount += term.amount * (term.amount < 0 ? column.highest : column.lowest);
   }
-  return lowest >= *bounded_sum.bounds.rbegin();
+  return lowest >= bounded_sum.bounds.rbegin()->first;
 }
 
 void Escrow::add_bound(Reservation& reservation, const ColumnSum& sum, LowerBound bound) {
@@ -78,7 +78,9 @@ void Escrow::add_bound(Reservation& reservation, const ColumnSum& sum, LowerBoun
   if (found == bounded_sums_.end()) {
     found = bounded_sums_.insert(found, BoundedSum{sum});
   }
-  reservation.bounds.push_back({found, found->bounds.insert(std::move(bound))});
+  const auto position = found->bounds.try_emplace(std::move(bound)).first;
+  ++position->second;
+  reservation.bounds.push_back({found, position});
 }
 
 void Escrow::remove_reservation(Reservation& reservation, bool is_committed) {
@@ -91,7 +93,9 @@ void Escrow::remove_reservation(Reservation& reservation, bool is_committed) {
     }
   }
   for (const auto& [sum, bound] : reservation.bounds) {
-    sum->bounds.erase(bound);
+    if (--bound->second == 0) {
+      sum->bounds.erase(bound);
+    }
     if (sum->bounds.empty()) {
       bounded_sums_.erase(sum);
     }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <list>
-#include <set>
+#include <map>
 #include <span>
 
 #include "common/adaptive_mutex.h"
@@ -14,15 +14,18 @@ namespace walshift::transaction {
 // holds the row in the mode kReserve, so only reservations change the row. Thread-safe.
 // See journal/reservable-columns.md.
 class Escrow {
+  // With the number of reservations that rely on each. Most share a few bounds.
+  using Bounds = std::map<LowerBound, size_t>;
+
   // The lowest possible value of `sum` satisfies every element of `bounds`.
   struct BoundedSum {
     ColumnSum sum;
-    std::multiset<LowerBound> bounds;
+    Bounds bounds;
   };
 
   struct BoundPosition {
     std::list<BoundedSum>::iterator sum;
-    std::multiset<LowerBound>::iterator bound;
+    Bounds::iterator bound;
   };
 
  public:
