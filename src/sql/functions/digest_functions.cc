@@ -93,8 +93,17 @@ Value make_uuid(std::string bytes, int version) {
   return Value::from_bytes(bytes);
 }
 
+// A call of OpenSSL's generator takes locks, and as long as the bytes of a hundred UUIDs do. This
+// function never waits, so it can refer to a thread_local.
 Value generate_random_uuid(const FunctionCall&) {
-  return make_uuid(generate_random_bytes(kUuidSize), 4);
+  constexpr size_t kBufferSize = 256 * kUuidSize;
+  thread_local std::string buffer;
+  if (buffer.empty()) {
+    buffer = generate_random_bytes(kBufferSize);
+  }
+  std::string bytes = buffer.substr(buffer.size() - kUuidSize);
+  buffer.resize(buffer.size() - kUuidSize);
+  return make_uuid(std::move(bytes), 4);
 }
 
 // The clock sequence and the node are random, which the multicast bit indicates.
