@@ -10,6 +10,8 @@
 
 namespace walshift::storage {
 
+class ForkJoinPool;
+
 // RocksDB's sequence number, which identifies a state of the store.
 using Sequence = uint64_t;
 
@@ -23,7 +25,6 @@ struct Mutation {
   Lsn lsn;
   std::string_view key;
   std::string_view value;  // The value, the patch of an existing value, or empty.
-  size_t batch_index = 0;  // Set by Batch.
 };
 
 // Returns a copy of `bytes` that lives as long as `arena`.
@@ -44,8 +45,9 @@ class Batch {
   void compact_range(KeyRange range) { compacted_ranges_.push_back(std::move(range)); }
   const std::vector<KeyRange>& get_compacted_ranges() const { return compacted_ranges_; }
 
-  // Orders the mutations by key, and those of one key by the order of addition.
-  void sort_mutations();
+  // Orders the mutations by key, and those of one key by the order of addition. `pool`, unless it
+  // is null, shares the work.
+  void sort_mutations(ForkJoinPool* pool = nullptr);
 
   std::span<const Mutation> get_mutations() const { return mutations_; }
 
@@ -60,6 +62,7 @@ class Batch {
  private:
   std::pmr::monotonic_buffer_resource arena_{size_t{8} << 10};
   std::vector<Mutation> mutations_;
+  std::vector<Mutation> unsorted_mutations_;  // Only sort_mutations uses it.
   std::vector<KeyRange> erased_ranges_;
   std::vector<KeyRange> compacted_ranges_;
   size_t size_ = 0;

@@ -2,8 +2,6 @@
 
 #include <rocksdb/version.h>
 
-#include "storage/memtable_tree.h"
-
 static_assert(ROCKSDB_MAJOR == 7 && ROCKSDB_MINOR == 8,
               "SelfFreeingIterator and TreeMemtable::Get rely on internals of RocksDB 7.8; compare "
               "them with db/memtable.cc and db/lookup_key.h of the new version");
@@ -47,11 +45,12 @@ class SelfFreeingIterator final : public TreeIterator {
 
 class TreeMemtable final : public rocksdb::MemTableRep {
  public:
-  TreeMemtable(const KeyComparator& comparator, rocksdb::Allocator* allocator)
-      : MemTableRep(allocator), comparator_(comparator), tree_(comparator) {}
+  TreeMemtable(MemtableFactory& factory, const KeyComparator& comparator,
+               rocksdb::Allocator* allocator)
+      : MemTableRep(allocator), factory_(factory), comparator_(comparator), tree_(comparator) {}
 
   void Insert(rocksdb::KeyHandle handle) override {
-    tree_.insert_entry(static_cast<MemtableTree::Entry>(handle));
+    factory_.add_entry(tree_, static_cast<MemtableTree::Entry>(handle));
   }
 
   bool Contains(const char* key) const override {
@@ -91,27 +90,54 @@ class TreeMemtable final : public rocksdb::MemTableRep {
     return cursor;
   }
 
+  MemtableFactory& factory_;
   const KeyComparator& comparator_;
   MemtableTree tree_;
 };
 
-class TreeMemtableFactory final : public rocksdb::MemTableRepFactory {
- public:
-  const char* Name() const override { return "walshift.tree"; }
-
-  using MemTableRepFactory::CreateMemTableRep;
-  rocksdb::MemTableRep* CreateMemTableRep(const rocksdb::MemTableRep::KeyComparator& comparator,
-                                          rocksdb::Allocator* allocator,
-                                          const rocksdb::SliceTransform*,
-                                          rocksdb::Logger*) override {
-    return new TreeMemtable(comparator, allocator);
-  }
-};
-
 }  // namespace
 
-std::shared_ptr<rocksdb::MemTableRepFactory> make_memtable_factory() {
-  return std::make_shared<TreeMemtableFactory>();
+rocksdb::MemTableRep* MemtableFactory::CreateMemTableRep(
+    const rocksdb::MemTableRep::KeyComparator& comparator, rocksdb::Allocator* allocator,
+    const rocksdb::SliceTransform*, rocksdb::Logger*) {
+  return new TreeMemtable(*this, comparator, allocator);
+}
+
+void MemtableFactory::expect_sorted_entries(size_t count, ForkJoinPool* pool) {
+  pool_ = pool;
+  expected_count_ = count;
+  submitted_count_ = 0;
+  entries_.clear();
+  entries_.reserve(count);  // Jobs point into it.
+}
+
+void MemtableFactory::add_entry(MemtableTree& tree, MemtableTree::Entry entry) {
+  constexpr size_t kJobEntryCount = 512;
+  if (entries_.size() == expected_count_) {
+    return tree.insert_entry(entry);
+  }
+  entries_.push_back(entry);
+  if (entries_.size() < expected_count_) {
+    if (pool_ != nullptr && entries_.size() - submitted_count_ == kJobEntryCount) {
+      submit_entries(tree);
+    }
+  } else if (pool_ == nullptr) {
+    tree.insert_entries(entries_);
+  } else {
+    submit_entries(tree);
+    pool_->wait_for_jobs();
+    for (; !remaining_entries_.empty(); remaining_entries_.pop_front()) {
+      tree.insert_entries(remaining_entries_.front());
+    }
+  }
+}
+
+void MemtableFactory::submit_entries(MemtableTree& tree) {
+  pool_->submit_job([&tree, &remaining_entries = remaining_entries_.emplace_back(),
+                     entries = std::span(entries_).subspan(submitted_count_)](size_t thread_index) {
+    tree.insert_entries_concurrently(entries, thread_index, remaining_entries);
+  });
+  submitted_count_ = entries_.size();
 }
 
 }  // namespace walshift::storage

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/bytes.h"
+#include "storage/prefetch.h"
 
 namespace walshift::storage {
 
@@ -20,15 +21,12 @@ MemtableTree::Order MemtableTree::Order::add_next_slot(size_t rank) const {
 }
 
 MemtableTree::MemtableTree(const rocksdb::MemTableRep::KeyComparator& comparator)
-    : comparator_(comparator), root_(create_node(0, {})) {}
+    : comparator_(comparator), root_(create_node(writers_[0], 0, {})) {}
 
 MemtableTree::Boundary MemtableTree::make_boundary(rocksdb::Slice internal_key,
                                                    bool is_after_equal_entries) {
-  std::array<uint64_t, 2> words{};
-  const size_t user_key_size = internal_key.size() - sizeof(uint64_t);
-  std::memcpy(words.data(), internal_key.data(), std::min(user_key_size, sizeof(words)));
-  return {(Prefix{swap_bytes(words[0])} << 64) | swap_bytes(words[1]), internal_key,
-          is_after_equal_entries};
+  return {make_key_prefix({internal_key.data(), internal_key.size() - sizeof(uint64_t)}),
+          internal_key, is_after_equal_entries};
 }
 
 MemtableTree::Slot MemtableTree::read_slot(const Node& node, size_t slot_index) {
@@ -75,8 +73,9 @@ MemtableTree::Node& MemtableTree::allocate_node(NodePool<NodeType>& pool) {
   return (*pool.blocks.back())[index];
 }
 
-MemtableTree::Node* MemtableTree::create_node(size_t height, std::span<const Slot> slots) {
-  Node& node = height > 0 ? allocate_node(inner_nodes_) : allocate_node(leaves_);
+MemtableTree::Node* MemtableTree::create_node(Writer& writer, size_t height,
+                                              std::span<const Slot> slots) {
+  Node& node = height > 0 ? allocate_node(writer.inner_nodes) : allocate_node(writer.leaves);
   node.height = static_cast<uint8_t>(height);
   for (size_t rank = 0; rank < slots.size(); ++rank) {
     add_slot(node, rank, slots[rank]);
@@ -107,41 +106,115 @@ size_t MemtableTree::count_slots_before(const Node& node, Order order,
 }
 
 void MemtableTree::insert_entry(Entry entry) {
-  const Boundary boundary = make_boundary(get_internal_key(entry), false);
-  if (last_leaf_ != nullptr && last_leaf_->order.load().get_count() < kSlotCount &&
-      (next_leaf_slot_.entry == nullptr ||
-       !is_before(next_leaf_slot_.prefix, next_leaf_slot_.entry, boundary)) &&
-      is_before(last_slot_.prefix, last_slot_.entry, boundary)) {
-    insert_below(*last_leaf_, boundary, entry);
+  insert_entry(writers_[0], make_boundary(get_internal_key(entry), false), entry);
+}
+
+void MemtableTree::insert_entry(Writer& writer, const Boundary& boundary, Entry entry) {
+  if (writer.last_leaf != nullptr && !writer.last_leaf->is_full() &&
+      (writer.next_leaf_slot.entry == nullptr ||
+       !is_before(writer.next_leaf_slot.prefix, writer.next_leaf_slot.entry, boundary)) &&
+      is_before(writer.last_slot.prefix, writer.last_slot.entry, boundary)) {
+    insert_below(writer, *writer.last_leaf, boundary, entry);
     return;
   }
-  last_leaf_ = nullptr;
-  next_leaf_slot_ = {};
+  writer.last_leaf = nullptr;
+  writer.next_leaf_slot = {};
   Node& root = *root_.load();
-  const Split split = insert_below(root, boundary, entry);
+  const Split split = insert_below(writer, root, boundary, entry);
   if (split.right != nullptr) {
-    root_ = create_node(root.height + 1,
+    root_ = create_node(writer, root.height + 1,
                         std::array{make_parent_slot(*split.left), make_parent_slot(*split.right)});
   }
 }
 
-MemtableTree::Split MemtableTree::insert_below(Node& node, const Boundary& boundary, Entry entry) {
+// Descends one level at a time for all entries, so that a node arrives while others are searched.
+void MemtableTree::find_paths(std::span<const Entry> entries, std::span<Path> paths) const {
+  Node* root = root_.load();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    paths[index] = {make_boundary(get_internal_key(entries[index]), false), entries[index], root};
+  }
+  for (size_t height = root->height; height > 0; --height) {
+    const Node* parent = nullptr;
+    Order order;
+    size_t rank = 0;
+    Node* child = nullptr;
+    for (Path& path : paths) {
+      // The entries ascend, so one comparison often shows that the previous child is the right one.
+      if (path.node != parent ||
+          (rank < order.get_count() &&
+           is_before(parent->prefixes[order.get_slot(rank)], parent->entries[order.get_slot(rank)],
+                     path.boundary))) {
+        parent = path.node;
+        order = parent->order.load();
+        rank = count_slots_before(*parent, order, path.boundary);
+        child = load_child(*parent, order.get_slot(rank - 1));
+      }
+      path.subtree = height == kSubtreeHeight ? path.node : path.subtree;
+      path.node = child;
+    }
+  }
+}
+
+template <typename Predicate>
+void MemtableTree::insert_in_groups(Writer& writer, std::span<const Entry> entries,
+                                    const Predicate& should_insert) {
+  std::array<Path, kPrefetchGroupSize> group;
+  while (!entries.empty()) {
+    const std::span paths = std::span(group).first(std::min(group.size(), entries.size()));
+    find_paths(entries.first(paths.size()), paths);
+    entries = entries.subspan(paths.size());
+    for (const Path& path : paths) {
+      if (!should_insert(path)) {
+        continue;
+      }
+      // Only a full leaf is ever replaced, or loses a part of its key range.
+      if (Node& leaf = *path.node; leaf.is_full()) {
+        insert_entry(writer, path.boundary, path.entry);
+      } else {
+        add_slot(leaf, count_slots_before(leaf, leaf.order.load(), path.boundary),
+                 {path.boundary.prefix, path.entry});
+      }
+    }
+  }
+}
+
+void MemtableTree::insert_entries(std::span<const Entry> entries) {
+  insert_in_groups(writers_[0], entries, [](const Path&) { return true; });
+}
+
+// No call changes the nodes above the subtrees, so all agree on which subtree has an entry.
+void MemtableTree::insert_entries_concurrently(std::span<const Entry> entries, size_t thread_index,
+                                               std::vector<Entry>& remaining_entries) {
+  const Node* shared_subtree = nullptr;  // It can belong to a call with earlier entries.
+  insert_in_groups(writers_[thread_index], entries, [&](const Path& path) {
+    shared_subtree = shared_subtree != nullptr ? shared_subtree : path.subtree;
+    if (path.subtree == shared_subtree || (path.node->is_full() && path.subtree->is_full())) {
+      remaining_entries.push_back(path.entry);
+      return false;
+    }
+    return true;
+  });
+}
+
+MemtableTree::Split MemtableTree::insert_below(Writer& writer, Node& node, const Boundary& boundary,
+                                               Entry entry) {
   const Order order = node.order.load();
   const size_t rank = count_slots_before(node, order, boundary);
   Slot slot{boundary.prefix, entry};
   Split child_split;
   if (node.height > 0) {
     if (rank < order.get_count()) {
-      next_leaf_slot_ = read_slot(node, order.get_slot(rank));
+      writer.next_leaf_slot = read_slot(node, order.get_slot(rank));
     }
-    child_split = insert_below(*load_child(node, order.get_slot(rank - 1)), boundary, entry);
+    child_split =
+        insert_below(writer, *load_child(node, order.get_slot(rank - 1)), boundary, entry);
     if (child_split.right == nullptr) {
       return {};
     }
     slot = make_parent_slot(*child_split.right);
   }
   if (order.get_count() == kSlotCount) {
-    return split_node(node, rank, slot, child_split.left);
+    return split_node(writer, node, rank, slot, child_split.left);
   }
   add_slot(node, rank, slot);
   if (node.height > 0) {
@@ -149,22 +222,22 @@ MemtableTree::Split MemtableTree::insert_below(Node& node, const Boundary& bound
     static_cast<InnerNode&>(node).children[order.get_slot(rank - 1)].store(
         child_split.left, std::memory_order_release);
   } else {
-    last_leaf_ = &node;
-    last_slot_ = slot;
+    writer.last_leaf = &node;
+    writer.last_slot = slot;
   }
   return {};
 }
 
 // Adds `slot` at `rank` of a copy, in which `previous_child` replaces the child that precedes it.
-MemtableTree::Split MemtableTree::split_node(Node& node, size_t rank, const Slot& slot,
-                                             Node* previous_child) {
+MemtableTree::Split MemtableTree::split_node(Writer& writer, Node& node, size_t rank,
+                                             const Slot& slot, Node* previous_child) {
   const Order order = node.order.load();
   // Ascending keys fill their leaves completely, if each split follows the newest key.
   const bool is_ascending = node.height == 0 && !node.has_overflowed && rank > 0 &&
                             order.get_slot(rank - 1) == kSlotCount - 1;
   if (is_ascending && rank == kSlotCount) {
     node.has_overflowed = true;
-    return {&node, create_node(0, {&slot, 1})};
+    return {&node, create_node(writer, 0, {&slot, 1})};
   }
   std::array<Slot, kSlotCount + 1> slots;
   for (size_t index = 0; index < kSlotCount; ++index) {
@@ -175,8 +248,8 @@ MemtableTree::Split MemtableTree::split_node(Node& node, size_t rank, const Slot
     slots[rank - 1].child = previous_child;
   }
   const size_t left_count = is_ascending ? rank + 1 : slots.size() / 2;
-  return {create_node(node.height, std::span(slots).first(left_count)),
-          create_node(node.height, std::span(slots).subspan(left_count))};
+  return {create_node(writer, node.height, std::span(slots).first(left_count)),
+          create_node(writer, node.height, std::span(slots).subspan(left_count))};
 }
 
 void MemtableTree::Cursor::descend_to(const Boundary& boundary) {

@@ -9,10 +9,14 @@
 #include <span>
 #include <vector>
 
+#include "storage/fork_join_pool.h"
+#include "storage/key_prefix.h"
+
 namespace walshift::storage {
 
-// An insert-only B+ tree of RocksDB's memtable entries. One thread inserts, while any number of
-// threads search without locks. A search finds at least the entries inserted before it began.
+// An insert-only B+ tree of RocksDB's memtable entries. One thread inserts, or several into
+// disjoint subtrees, while any number of threads search without locks. A search finds at least the
+// entries inserted before it began.
 //
 // Nodes hold key prefixes, so a search rarely reads an entry. A node's slots are filled in the
 // order of insertion and published by one atomic word that lists them in key order. A split
@@ -31,13 +35,25 @@ class MemtableTree {
   static rocksdb::Slice get_internal_key(Entry entry);
 
   void insert_entry(Entry entry);
+
+  // `entries` must ascend. Their waits for memory overlap.
+  void insert_entries(std::span<const Entry> entries);
+
+  // Inserts most of `entries`, and appends the others to `remaining_entries`, for insert_entries.
+  // Calls can be concurrent with each other if they differ in `thread_index`, and each has a
+  // separate part of one ascending sequence.
+  void insert_entries_concurrently(std::span<const Entry> entries, size_t thread_index,
+                                   std::vector<Entry>& remaining_entries);
+
   size_t get_memory_size() const { return memory_size_.load(std::memory_order_relaxed); }
 
  private:
   static constexpr size_t kSlotCount = 15;
 
-  // The first 16 bytes of a user key, padded with zeros, as a big-endian number.
-  using Prefix = unsigned __int128;
+  // A concurrent call owns subtrees of this height, which have about 1,000 entries.
+  static constexpr size_t kSubtreeHeight = 2;
+
+  using Prefix = KeyPrefix;  // Of the user key.
 
   // 4 bits for a node's slot count, then 4 bits for each slot index, in key order.
   struct Order {
@@ -49,6 +65,8 @@ class MemtableTree {
   };
 
   struct alignas(64) Node {
+    bool is_full() const { return order.load().get_count() == kSlotCount; }
+
     std::atomic<Order> order;
     std::array<Entry, kSlotCount> entries;
     std::array<Prefix, kSlotCount> prefixes;
@@ -88,6 +106,24 @@ class MemtableTree {
     size_t node_count = 0;
   };
 
+  // The state of one inserting thread.
+  struct alignas(64) Writer {
+    NodePool<Node> leaves;
+    NodePool<InnerNode> inner_nodes;
+    // Where it inserted last. A batch is sorted, so its next key often belongs there too.
+    Node* last_leaf = nullptr;  // Null after a split.
+    Slot last_slot;
+    Slot next_leaf_slot;  // The lower bound of the next leaf. Its entry is null if there is none.
+  };
+
+  // Where an entry belonged before the others of its group were inserted.
+  struct Path {
+    Boundary boundary;
+    Entry entry = nullptr;
+    Node* node = nullptr;     // In the end, the leaf.
+    Node* subtree = nullptr;  // Null if the tree is lower than kSubtreeHeight.
+  };
+
   static Boundary make_boundary(rocksdb::Slice internal_key, bool is_after_equal_entries);
   static Slot read_slot(const Node& node, size_t slot_index);
   static Slot make_parent_slot(Node& child);
@@ -96,23 +132,22 @@ class MemtableTree {
 
   template <typename NodeType>
   Node& allocate_node(NodePool<NodeType>& pool);
-  Node* create_node(size_t height, std::span<const Slot> slots);
+  Node* create_node(Writer& writer, size_t height, std::span<const Slot> slots);
 
   bool is_before(Prefix prefix, const Entry& entry, const Boundary& boundary) const;
   size_t count_slots_before(const Node& node, Order order, const Boundary& boundary) const;
-  Split insert_below(Node& node, const Boundary& boundary, Entry entry);
-  Split split_node(Node& node, size_t rank, const Slot& slot, Node* previous_child);
+  void find_paths(std::span<const Entry> entries, std::span<Path> paths) const;
+  template <typename Predicate>
+  void insert_in_groups(Writer& writer, std::span<const Entry> entries,
+                        const Predicate& should_insert);
+  void insert_entry(Writer& writer, const Boundary& boundary, Entry entry);
+  Split insert_below(Writer& writer, Node& node, const Boundary& boundary, Entry entry);
+  Split split_node(Writer& writer, Node& node, size_t rank, const Slot& slot, Node* previous_child);
 
   const rocksdb::MemTableRep::KeyComparator& comparator_;
-  NodePool<Node> leaves_;
-  NodePool<InnerNode> inner_nodes_;
+  std::array<Writer, 1 + ForkJoinPool::kMaxHelperCount> writers_;  // By thread index.
   std::atomic<size_t> memory_size_ = 0;
-  std::atomic<Node*> root_;
-
-  // Where the writer inserted last. A batch is sorted, so its next key often belongs there too.
-  alignas(64) Node* last_leaf_ = nullptr;  // Null after a split.
-  Slot last_slot_;
-  Slot next_leaf_slot_;  // The lower bound of the next leaf. Its entry is null if there is none.
+  alignas(64) std::atomic<Node*> root_;
 };
 
 // A position in a tree, which must outlive it. Not thread-safe.

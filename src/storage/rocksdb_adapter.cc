@@ -164,7 +164,7 @@ rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) 
   options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache_bytes)));
   options.write_buffer_size = memtable_bytes;
-  options.memtable_factory = make_memtable_factory();
+  options.memtable_factory = std::make_shared<MemtableFactory>();
   options.max_write_buffer_number = 4;
   options.allow_concurrent_memtable_write = false;
   options.compression = rocksdb::kLZ4Compression;

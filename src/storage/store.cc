@@ -9,6 +9,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "common/core_count.h"
 #include "common/corruption.h"
 #include "common/memory_budget.h"
 #include "runtime/row_admission.h"
@@ -16,6 +17,7 @@
 #include "storage/batch.h"
 #include "storage/hot_set.h"
 #include "storage/key_filter.h"
+#include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
 #include "storage/range_cache.h"
 #include "storage/range_erasure.h"
@@ -24,6 +26,7 @@
 #include "storage/rocksdb_adapter.h"
 #include "storage/scan_permit.h"
 #include "storage/value_cache.h"
+#include "storage/write_batch_encoder.h"
 #include "storage/write_pacer.h"
 
 namespace walshift::storage {
@@ -149,13 +152,15 @@ class Store::Writer {
   void write_batch(Batch& batch, Lsn applied_lsn) {
     key_filter_.remove_tables(batch.get_erased_ranges());
     expand_small_erased_ranges(database_, batch);
-    rocksdb::WriteBatch output(batch.get_size() +
-                               kOperationOverheadSize * (batch.get_mutations().size() + 2));
-    encode_versioned_value({applied_lsn, {}}, value_);
-    check_status(output.Put(kAppliedLsnKey, value_), "write");
-    batch.sort_mutations();
+    WriteBatchEncoder encoder(batch.get_size(), batch.get_mutations().size() + 1);
+    encoder.add_put(kAppliedLsnKey, {applied_lsn, {}});
+    ForkJoinPool* pool =
+        batch.get_mutations().size() >= kMinParallelCount && pool_.has_helpers() ? &pool_ : nullptr;
+    batch.sort_mutations(pool);
     rewritten_size_ = 0;
-    batch.visit_keys([&](std::span<const Mutation> mutations) { add_key(mutations, output); });
+    batch.visit_keys([&](std::span<const Mutation> mutations) { add_key(mutations, encoder); });
+    rocksdb::WriteBatch output = encoder.finish_batch();
+    memtable_factory_.expect_sorted_entries(output.Count(), pool);
     for (const KeyRange& range : batch.get_erased_ranges()) {
       check_status(output.DeleteRange(range.begin, range.end), "write");
     }
@@ -197,8 +202,8 @@ class Store::Writer {
   // A read folds all merge operands of its key, so a frequently patched key is rewritten whole.
   static constexpr size_t kMaxOperandCount = 8;
 
-  // A type, two lengths and an LSN.
-  static constexpr size_t kOperationOverheadSize = 16;
+  // Waking the helpers takes as long as about a hundred mutations.
+  static constexpr size_t kMinParallelCount = 2048;
 
   struct OperandCounter {
     uint8_t hash_tag = 0;
@@ -226,13 +231,16 @@ class Store::Writer {
     return is_present;
   }
 
-  // Returns one encoded patch with the effect of all, so that a wide row is copied only once.
-  std::string_view combine_patches(std::span<const Mutation> patches) {
+  // Returns one patch with the effect of all, so that a wide row is copied only once.
+  VersionedValue combine_patches(std::span<const Mutation> patches) {
+    if (patches.size() == 1) {
+      return {patches.front().lsn, patches.front().value};
+    }
     encode_versioned_value({patches.front().lsn, patches.front().value}, patch_);
     for (const Mutation& patch : patches.subspan(1)) {
       patcher_.patch_value(patch_, {patch.lsn, patch.value});
     }
-    return patch_;
+    return decode_versioned_value(patch_);
   }
 
   [[noreturn]] static void throw_missing_row(const Mutation& patch) {
@@ -241,11 +249,13 @@ class Store::Writer {
                 format_lsn(patch.lsn));
   }
 
-  void add_key(std::span<const Mutation> mutations, rocksdb::WriteBatch& output) {
+  void add_key(std::span<const Mutation> mutations, WriteBatchEncoder& output) {
     const std::string_view key = mutations.front().key;
     if (mutations.back().type == MutationType::kErase) {
-      check_status(output.Delete(key), "write");
-      return;
+      return output.add_delete(key);
+    }
+    if (mutations.back().type == MutationType::kPut) {
+      return output.add_put(key, {mutations.back().lsn, mutations.back().value});
     }
     const auto base = std::find_if(
         mutations.rbegin(), mutations.rend(),
@@ -257,18 +267,18 @@ class Store::Writer {
       }
       encode_versioned_value({base->lsn, base->value}, value_);
     } else if (try_add_operands(key, patches.size())) {
-      check_status(output.Merge(key, combine_patches(patches)), "write");
-      return;
+      return output.add_merge(key, combine_patches(patches));
     } else if (!read_patched_value(key)) {
       throw_missing_row(patches.front());
     }
-    if (!patches.empty()) {
-      patcher_.patch_value(value_, decode_versioned_value(combine_patches(patches)));
-    }
-    check_status(output.Put(key, value_), "write");
+    patcher_.patch_value(value_, combine_patches(patches));
+    output.add_put(key, decode_versioned_value(value_));
   }
 
   rocksdb::DB& database_;
+  MemtableFactory& memtable_factory_ =
+      dynamic_cast<MemtableFactory&>(*database_.GetOptions().memtable_factory);
+  ForkJoinPool pool_{get_core_count() / 4};
   RangeCache& range_cache_;
   ValueCache cache_;
   KeyFilter key_filter_{database_, get_store_memory_limit() / 8};

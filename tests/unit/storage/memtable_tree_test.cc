@@ -97,5 +97,66 @@ TEST(MemtableTreeTest, ScanDuringSplitsReturnsNoEntryTwice) {
   EXPECT_EQ(unordered_scan_count, 0);
 }
 
+// The parts are short, so that neighboring ones often share a subtree.
+TEST(MemtableTreeTest, ConcurrentPartsOfSortedBatchesLoseNoEntry) {
+  constexpr size_t kBatchSize = 4000;
+  constexpr size_t kPartSize = 100;
+  std::vector<std::string> entries(25 * kBatchSize);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    entries[index] = fmt::format("\x0E{:06}sequence", index);
+  }
+  std::vector<MemtableTree::Entry> shuffled_entries(entries.size());
+  std::ranges::transform(entries, shuffled_entries.begin(), &std::string::c_str);
+  std::ranges::shuffle(shuffled_entries, std::minstd_rand(1));
+
+  const BytewiseComparator comparator;
+  MemtableTree tree(comparator);
+  ForkJoinPool pool(ForkJoinPool::kMaxHelperCount);
+  size_t remaining_count = 0;
+  for (std::span rest(shuffled_entries); !rest.empty(); rest = rest.subspan(kBatchSize)) {
+    std::ranges::sort(rest.first(kBatchSize),
+                      [&](auto left, auto right) { return comparator(left, right) < 0; });
+    std::array<std::vector<MemtableTree::Entry>, kBatchSize / kPartSize> remaining_entries;
+    for (size_t index = 0; index < remaining_entries.size(); ++index) {
+      pool.submit_job([&, index](size_t thread_index) {
+        tree.insert_entries_concurrently(rest.subspan(index * kPartSize, kPartSize), thread_index,
+                                         remaining_entries[index]);
+      });
+    }
+    EXPECT_TRUE(is_scan_ascending(tree));
+    pool.wait_for_jobs();
+    for (const auto& part : remaining_entries) {
+      tree.insert_entries(part);
+      remaining_count += part.size();
+    }
+  }
+  EXPECT_LT(remaining_count, entries.size() * 3 / 4);
+  MemtableTree::Cursor cursor(tree);
+  cursor.seek_to_first();
+  for (const std::string& entry : entries) {
+    ASSERT_TRUE(cursor.is_valid());
+    ASSERT_EQ(cursor.get_entry(), entry.data());
+    cursor.move_forward();
+  }
+  EXPECT_FALSE(cursor.is_valid());
+  EXPECT_TRUE(do_seeks_match_backward_scan(tree));
+}
+
+TEST(ForkJoinPoolTest, RunsNestedJobsAndRethrowsAfterAllHaveEnded) {
+  for (const size_t helper_count : {0, 3}) {
+    ForkJoinPool pool(helper_count);
+    std::atomic<int> job_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      pool.submit_job([&](size_t) {
+        pool.submit_job([&](size_t) { ++job_count; });
+        throw std::runtime_error("expected failure");
+      });
+    }
+    EXPECT_THROW(pool.wait_for_jobs(), std::runtime_error);
+    EXPECT_EQ(job_count, 100);
+    pool.wait_for_jobs();
+  }
+}
+
 }  // namespace
 }  // namespace walshift::storage

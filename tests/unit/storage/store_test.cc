@@ -326,6 +326,46 @@ TEST_F(StoreTest, ReaderSeesWholeSnapshotDuringInserts) {
   }
 }
 
+// Random keys, ascending keys and keys with a long common prefix, most of them several times.
+TEST_F(StoreTest, LargeBatchesMatchModelAndAppearAtOnce) {
+  constexpr int kBatchCount = 12;
+  std::mt19937 random(1);
+  std::map<std::string, std::string> model;
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      ASSERT_EQ(scan_values(make_prefix_range("n")).size() % 1000, 0);
+    }
+  });
+  for (int batch_index = 0; batch_index < kBatchCount; ++batch_index) {
+    for (int index = 0; index < 6000; ++index) {
+      const std::string value = std::to_string(++lsn);
+      if (index < 1000) {
+        batch.add_mutation({MutationType::kPut, lsn, fmt::format("n{}/{}", random(), lsn), value});
+      }
+      const std::string key = index % 5 == 0
+                                  ? fmt::format("ka{:07}", lsn)
+                                  : fmt::format("k{:{}}", random() % 9000, random() % 2 * 20 + 1);
+      if (random() % 4 == 0) {
+        batch.add_mutation({MutationType::kErase, lsn, key});
+        model.erase(key);
+      } else {
+        const bool is_patch = model.contains(key) && random() % 4 != 0;
+        batch.add_mutation({is_patch ? MutationType::kPatch : MutationType::kPut, lsn, key, value});
+        model[key] = is_patch ? model[key] + value : value;
+      }
+    }
+    store->write_batch(batch, lsn);
+  }
+  std::vector<std::string> expected;
+  for (const auto& [key, value] : model) {
+    ASSERT_EQ(read_key(key), value);
+    expected.push_back(value);
+  }
+  store->flush();
+  EXPECT_EQ(scan_values(make_prefix_range("k")), expected);
+  EXPECT_EQ(scan_values(make_prefix_range("n")).size(), kBatchCount * 1000);
+}
+
 TEST_F(StoreTest, FreesErasedRangeAfterItsLastSnapshot) {
   const std::string value = generate_random_bytes(size_t{1} << 20);
   for (int index = 0; index < 20; ++index) {

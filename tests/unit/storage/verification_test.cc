@@ -106,6 +106,7 @@ class ScanTest : public testing::Test {
 
 // A compaction deletes the file, which is then truncated in steps (storage/gradual_deletion.h).
 TEST_F(ScanTest, SurvivesTruncationAfterAnyRead) {
+  clear_checksum_failure();  // An earlier test of this process can have recorded one.
   const std::string contents = read_file(path);
   const rocksdb::TableProperties properties = read_properties();
   int read_count = 0;
