@@ -25,7 +25,7 @@ enum class Interrupts { kAll, kFatalOnly, kNone };
 // primitive is built on park and unpark, so it works for both. A coroutine may wait inside a catch
 // block or a destructor.
 //
-// unpark, interrupt, request_peer_probe, is_urgent, set_blocking_others and the getters of the
+// unpark, interrupt, request_peer_probe, the urgency, set_blocking_others and the getters of the
 // class and the wait event are thread-safe; keep the task alive with shared_from_this. The other
 // methods are for the task itself.
 class Task : public std::enable_shared_from_this<Task> {
@@ -71,7 +71,7 @@ class Task : public std::enable_shared_from_this<Task> {
   }
 
   // An urgent coroutine of the transaction class, when unparked, runs before the other ready ones
-  // of its loop. For the next holder of a contended lock.
+  // of its loop. For the holder of a contended lock.
   void set_urgent(bool is_urgent) { is_urgent_.store(is_urgent, std::memory_order_relaxed); }
   bool is_urgent() const { return is_urgent_.load(std::memory_order_relaxed); }
 

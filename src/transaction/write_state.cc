@@ -70,6 +70,7 @@ WriteState::~WriteState() {
   registration_ = nullptr;
   release_object_locks_from(0);
   owner_->session_task->set_blocking_others(false);
+  owner_->priority_time.store(kNoDeadline, std::memory_order_relaxed);
 }
 
 // Like LockTable::acquire_lock, but treats a lock in the spill as held.

@@ -428,3 +428,33 @@ def test_reservation_that_holds_on_the_confirmed_row_does_not_wait(shared_node, 
 def test_oversized_index_key_fails_the_update_and_not_the_commit(begin):
     assert capture_sqlstate(begin(), "UPDATE stock SET quantity = quantity - 2, "
                                      "note = repeat('x', 70000) WHERE sku = 1") == "54000"
+
+
+@pytest.mark.parametrize("assignments, columns", [
+    ("capacity = capacity + 1, updated_at = now()", ["capacity"]),
+    ("capacity = 1 + capacity, sold = sold - 2", ["capacity", "sold"]),
+    ("capacity = capacity * 2", []), ("capacity = 500", []), ("sku = sku + 0", []),
+    ("capacity = capacity + 1, note = note || 'x'", [])])
+def test_view_names_awaited_row_and_columns_to_reserve(shared_node, begin, assignments, columns):
+    query = ("SELECT row_key, waiter_count, wait_count, wait_seconds > 0, suggestion "
+             "FROM walshift_row_waits WHERE relation = 'stock'::regclass")
+    shared_node.execute("ALTER TABLE stock ALTER sold RESET (reservable), "
+                        "DROP CONSTRAINT stock_check")
+    update = f"UPDATE stock SET {assignments} WHERE sku = 2"
+    holder, waiter = begin(), begin(should_wait=True)
+    holder.execute(update)
+    assert shared_node.execute(query) == []
+    with run_blocked(shared_node, waiter, update) as future:
+        assert shared_node.execute(query) == [("(sku)=(2)", 1, 0, False, None)]
+        holder.execute("COMMIT")
+        future.result()
+    waiter.execute("COMMIT")
+    commands = ", ".join(f"ALTER COLUMN {column} SET (reservable = true)"
+                         for column in sorted(columns, reverse=True))
+    suggestion = f"ALTER TABLE public.stock {commands}" if columns else None
+    assert shared_node.execute(query) == [("(sku)=(2)", 0, 1, True, suggestion)]
+    if suggestion:
+        shared_node.execute(suggestion)
+        for session in begin(), begin():
+            session.execute(update)
+        assert shared_node.execute(query) == [("(sku)=(2)", 0, 1, True, None)]

@@ -1,14 +1,18 @@
 #include "server/system/lock_views.h"
 
+#include <fmt/ranges.h>
+
 #include "node/node.h"
 #include "server/session/session.h"
 #include "sql/access/privileges.h"
+#include "sql/ddl/column_options.h"
 #include "sql/engine/engine.h"
 #include "sql/functions/registry.h"
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/primary_state.h"
+#include "types/identifier.h"
 
 namespace walshift::server {
 namespace {
@@ -68,16 +72,16 @@ std::string_view get_mode_name(const LockStatus& lock) {
 }
 
 // Returns "(sku)=(42)", or NULL if the session cannot see a row with that primary key.
-Value format_row_key(const LockStatus& lock, sql::SessionContext& session) {
+Value format_row_key(Oid table_oid, std::string_view key, sql::SessionContext& session) {
   transaction::Transaction& transaction = session.get_transaction();
   const catalog::CatalogPtr catalog = transaction.get_catalog();
-  const catalog::Table* table = catalog->find_table(lock.object_oid);
+  const catalog::Table* table = catalog->find_table(table_oid);
   types::Row row;
   if (table == nullptr || !table->primary_key ||
-      transaction::get_storage_id(lock.key) != table->storage_id ||
+      transaction::get_storage_id(key) != table->storage_id ||
       !sql::Authorizer(session).has_privilege(table->schema_oid, sql::privilege::kUsage) ||
       !sql::Authorizer(session).has_privilege(table->oid, sql::privilege::kSelect) ||
-      !transaction.get_reader().read_row(*table, lock.key, row)) {
+      !transaction.get_reader().read_row(*table, key, row)) {
     return {};
   }
   const std::string text = transaction::format_key(*table, table->primary_key->columns, row);
@@ -110,7 +114,7 @@ sql::VirtualRows read_locks(sql::SessionContext& session) {
     } else if (lock.is_row_lock) {
       const auto [entry, is_new] = row_keys.try_emplace(lock.key);
       if (is_new) {
-        entry->second = format_row_key(lock, session);
+        entry->second = format_row_key(lock.object_oid, lock.key, session);
       }
       row[kLockType] = Value::from_text("tuple");
       row[kRelation] = Value::from_integer(lock.object_oid);
@@ -122,6 +126,52 @@ sql::VirtualRows read_locks(sql::SessionContext& session) {
     } else {
       row[kLockType] = Value::from_text("object");
       row[kObjectId] = Value::from_integer(lock.object_oid);
+    }
+  }
+  return rows;
+}
+
+// Returns the ALTER TABLE that makes the columns reservable, or NULL if they are or cannot be.
+Value format_suggestion(const catalog::Catalog& catalog, const catalog::Table& table,
+                        std::span<const size_t> column_indexes) {
+  if (column_indexes.empty()) {
+    return {};
+  }
+  catalog::Table altered_table = table;
+  std::vector<std::string> commands;
+  for (const size_t index : column_indexes) {
+    if (index >= table.columns.size() || table.columns[index].is_dropped) {
+      return {};
+    }
+    if (!std::exchange(altered_table.columns[index].is_reservable, true)) {
+      commands.push_back(fmt::format("ALTER COLUMN {} SET (reservable = true)",
+                                     types::quote_identifier(table.columns[index].name)));
+    }
+  }
+  try {
+    sql::ddl::check_reservable_columns(altered_table);
+  } catch (const Error&) {
+    return {};
+  }
+  return commands.empty()
+             ? Value()
+             : Value::from_text(fmt::format(
+                   "ALTER TABLE {} {}", catalog.format_qualified_name(table.schema_oid, table.name),
+                   fmt::join(commands, ", ")));
+}
+
+sql::VirtualRows read_row_waits(sql::SessionContext& session) {
+  const catalog::CatalogPtr catalog = session.get_transaction().get_newest_catalog();
+  sql::VirtualRows rows;
+  for (const transaction::AwaitedRow& row : get_lock_table(session)->list_awaited_rows()) {
+    runtime::yield_if_due();
+    if (const catalog::Table* table =
+            catalog->find_storage_owner(transaction::get_storage_id(row.key)).table) {
+      rows.push_back({Value::from_integer(table->oid), format_row_key(table->oid, row.key, session),
+                      Value::from_integer(static_cast<int64_t>(row.waiter_count)),
+                      Value::from_integer(static_cast<int64_t>(row.totals.count)),
+                      Value::from_float(std::chrono::duration<double>(row.totals.duration).count()),
+                      format_suggestion(*catalog, *table, row.reservable_column_indexes)});
     }
   }
   return rows;
@@ -159,6 +209,14 @@ void register_lock_views(sql::Engine& engine) {
                                                      {"waitstart", types::kTimestamptz},
                                                      {"row_key", kText}},
                                          .read_rows = read_locks});
+  engine.get_virtual_tables().add_table({.name = "walshift_row_waits",
+                                         .columns = {{"relation", types::kRegclass},
+                                                     {"row_key", kText},
+                                                     {"waiter_count", kInt4},
+                                                     {"wait_count", types::kInt8},
+                                                     {"wait_seconds", types::kFloat8},
+                                                     {"suggestion", kText}},
+                                         .read_rows = read_row_waits});
   engine.get_functions().add_scalar("pg_blocking_pids", {kInt4}, types::kInt4Array,
                                     list_blocking_pids, sql::Volatility::kVolatile);
 }

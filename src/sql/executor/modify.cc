@@ -6,6 +6,8 @@
 #include "runtime/task.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/update_reserver.h"
+#include "sql/planner/reservation_planner.h"
+#include "transaction/lock/lock_table.h"
 #include "types/format.h"
 #include "types/text.h"
 
@@ -90,6 +92,12 @@ void TableWriter::execute_update(const Update& update, const Operator& source,
     }
     // Moved out, because a subquery in SET can lock other rows.
     const transaction::LockedRow row = *std::move(execution_.get_locked_row());
+    if (row.new_lock != nullptr && row.new_lock->is_sampled_wait &&
+        !transaction_.get_context().is_repeatable_read()) [[unlikely]] {
+      if (std::vector<size_t> indexes = find_reservable_columns(update); !indexes.empty()) {
+        transaction::LockTable::set_reservable_columns(*row.new_lock, std::move(indexes));
+      }
+    }
     update_row(row, update.assignments);
   }
 }

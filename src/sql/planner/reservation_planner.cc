@@ -38,10 +38,39 @@ bool has_side_effect(const Expression& expression) {
   });
 }
 
+// True if `expression` only adds to `variable`, or subtracts from it.
+bool is_increment(const Expression& expression, VariableIndex variable) {
+  const auto is_constant = [&](const Expression& operand) {
+    return !contains_node(operand, [&](const Expression& node) {
+      return node.kind == ExpressionKind::kVariable && node.index == variable;
+    });
+  };
+  for (const Expression* node = &expression;
+       types::is_integer_type(node->type.oid) || node->type.oid == types::kNumeric;) {
+    const auto& operands = node->arguments;
+    const std::string_view name = node->kind == ExpressionKind::kCall && operands.size() == 2
+                                      ? std::string_view(node->function->name)
+                                      : "";
+    if (node->kind == ExpressionKind::kCast ||
+        ((name == "+" || name == "-") && is_constant(operands[1]))) {
+      node = &operands[0];
+    } else if (name == "+" && is_constant(operands[0])) {
+      node = &operands[1];
+    } else {
+      return node->kind == ExpressionKind::kVariable && node->index == variable;
+    }
+  }
+  return false;
+}
+
 class ReservationPlanner {
  public:
-  explicit ReservationPlanner(const Update& update)
-      : update_(update), table_(*update.target.table), plan_{&update} {}
+  // Treats the columns with `assumed_indexes` as reservable.
+  explicit ReservationPlanner(const Update& update, std::span<const size_t> assumed_indexes = {})
+      : update_(update),
+        table_(*update.target.table),
+        assumed_indexes_(assumed_indexes),
+        plan_{&update} {}
 
   std::shared_ptr<const ReservationPlan> make_plan() {
     const Expressions conditions =
@@ -71,7 +100,9 @@ class ReservationPlanner {
   }
 
  private:
-  bool is_reservable(size_t index) const { return table_.columns[index].is_reservable; }
+  bool is_reservable(size_t index) const {
+    return table_.columns[index].is_reservable || absl::c_linear_search(assumed_indexes_, index);
+  }
 
   bool is_in_primary_key(size_t index) const {
     return table_.primary_key &&
@@ -150,6 +181,7 @@ class ReservationPlanner {
 
   const Update& update_;
   const catalog::Table& table_;
+  const std::span<const size_t> assumed_indexes_;
   ReservationPlan plan_;
   ColumnIndexes assigned_columns_;
   ColumnIndexes read_columns_;  // Those whose old values matter.
@@ -165,6 +197,19 @@ std::shared_ptr<const ReservationPlan> plan_reservation(const Update& update) {
   return has_delta && update.target.generated_values.empty()
              ? ReservationPlanner(update).make_plan()
              : nullptr;
+}
+
+std::vector<size_t> find_reservable_columns(const Update& update) {
+  std::vector<size_t> indexes;
+  for (const auto& [index, expression] : update.assignments) {
+    if (is_increment(expression, update.target.old_row.first + index)) {
+      indexes.push_back(index);
+    }
+  }
+  if (!update.target.generated_values.empty() || !ReservationPlanner(update, indexes).make_plan()) {
+    indexes.clear();
+  }
+  return indexes;
 }
 
 }  // namespace walshift::sql

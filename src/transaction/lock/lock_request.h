@@ -20,6 +20,9 @@ struct LockOwner {
       runtime::Task::get_current().shared_from_this();
   TimePoint wait_start_time;
   std::atomic<bool>* is_waiting = nullptr;
+  // The start of the earliest wait of its transaction, or of one that it has blocked, directly or
+  // not. The end of the transaction resets it.
+  std::atomic<TimePoint> priority_time = kNoDeadline;
 
   // These belong to FastPathLocks.
   struct FastPathLock {
@@ -41,10 +44,13 @@ struct LockRequest {
   bool is_rechecked_after_write = false;  // release_lock_early acts on it like recheck_waiters.
   std::atomic<bool> is_granted = false;
   std::atomic<bool> needs_obsolescence_check = false;
-  size_t write_count = 0;  // Of the owner's transaction, at the time of the request.
+  bool is_sampled_wait = false;       // Asks the holder for LockTable::set_reservable_columns.
+  uint8_t blocked_by_owner_mask = 0;  // The modes that conflict with the owner's locks of the key.
+  size_t write_count = 0;             // Of the owner's transaction, at the time of the request.
   uint32_t granted_index = 0;
   uint32_t own_conflict_count = 0;  // The owner's locks of the key that conflict with `mode`.
   uint64_t grant_number = 0;  // The grant count of the key when the request was queued or granted.
+  TimePoint priority_time;    // While it is queued for a row, its sort key.
   LockEntry* entry = nullptr;
 };
 

@@ -27,6 +27,8 @@ constexpr size_t kShardCount = 32;
 constexpr size_t kModeCount = 8;
 // The number of row locks that can extend the wait of an earlier request.
 constexpr uint64_t kMaxPassCount = 100;
+// A row's waits are sampled at this interval, after as many that all are.
+constexpr uint64_t kWaitSampleInterval = 32;
 
 // Bit j of element i is set if the modes with the indexes i and j conflict.
 constexpr std::array<uint8_t, kModeCount> kConflictMasks = {
@@ -42,11 +44,23 @@ bool is_conflict(const LockRequest& left, const LockRequest& right) {
   return left.owner != right.owner && (get_conflict_mask(left) & get_mode_bit(right)) != 0;
 }
 
+// Returns false if the priority of `owner` is already as high.
+bool raise_priority(LockOwner& owner, TimePoint priority_time) {
+  TimePoint current = owner.priority_time;
+  while (priority_time < current) {
+    if (owner.priority_time.compare_exchange_weak(current, priority_time)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void begin_wait(const LockRequest& request, std::atomic<bool>* is_waiting) {
   LockOwner& owner = *request.owner;
   owner.waiting_request = &request;
   owner.waiting_task = runtime::Task::get_current().shared_from_this();
   owner.wait_start_time = get_monotonic_time();
+  raise_priority(owner, owner.wait_start_time);
   owner.is_waiting = is_waiting;
   if (is_waiting != nullptr) {
     is_waiting->store(true, std::memory_order_relaxed);
@@ -117,6 +131,7 @@ struct alignas(64) LockShard {
       GUARDED_BY(mutex);
   absl::flat_hash_set<const LockEntry*> awaited_entries GUARDED_BY(mutex);
   absl::flat_hash_map<Oid, LockWaitTotals> wait_totals GUARDED_BY(mutex);
+  RowWaitStatistics row_waits GUARDED_BY(mutex);
 };
 
 // Exists while a request references it. Guarded by the mutex of its shard.
@@ -158,8 +173,24 @@ struct LockEntry {
                  });
   }
 
+  // A request for a row follows those of at least its priority. An upgrade precedes the first
+  // request that waits for its owner. It passes no other for that reason, or the key share of a
+  // foreign key check would let a stream of writers starve those.
+  Waiters::iterator find_position(const LockRequest& request, TimePoint priority_time) {
+    const auto limit = find_first_waiter(request.blocked_by_owner_mask);
+    return is_row_lock && priority_time != kNoDeadline
+               ? std::ranges::upper_bound(waiting.begin(), limit, priority_time, {},
+                                          &LockRequest::priority_time)
+               : limit;
+  }
+
   bool is_reservation(const LockRequest& request) const {
     return is_row_lock && request.mode == static_cast<LockMode>(RowLockMode::kReserve);
+  }
+
+  // These wait only for commits, which lock in key order, and so never for a client.
+  bool is_commit_lock(const LockRequest& request) const {
+    return is_row_lock && request.mode == static_cast<LockMode>(RowLockMode::kApply);
   }
 
   void add_holder(LockRequest& request) REQUIRES(shard.mutex) {
@@ -170,18 +201,29 @@ struct LockEntry {
     request.granted_index = static_cast<uint32_t>(granted.size());
     granted.push_back({request.owner, &request});
     granted_modes.add_request(request);
-    if (!waiting.empty()) {
+    if (const auto waiter = find_first_waiter(get_conflict_mask(request));
+        waiter != waiting.end()) {
       request.owner->session_task->set_blocking_others(true);
+      raise_priority(*request.owner, (*waiter)->priority_time);
     }
     request.is_granted.store(true, std::memory_order_release);
   }
 
-  // A commit of a reservation conflicts with one of hundreds of holders, which is among the newest.
-  void mark_blocking_holders(const LockRequest& request) const {
+  // A holder that is itself waiting wakes to requeue its request, which passes the priority on. So
+  // no thread needs the mutexes of two shards. A commit of a reservation conflicts with one of
+  // hundreds of holders, which is among the newest.
+  void mark_blocking_holders(const LockRequest& request, WakeupList& wakeups) const {
     uint32_t remaining_count = granted_modes.count_requests(get_conflict_mask(request));
     for (auto holder = granted.rbegin(); remaining_count > 0; ++holder) {
       if (is_conflict(request, *holder->request)) {
-        holder->owner->session_task->set_blocking_others(true);
+        LockOwner& owner = *holder->request->owner;
+        owner.session_task->set_blocking_others(true);
+        if (!is_commit_lock(request)) {
+          owner.session_task->set_urgent(true);
+        }
+        if (raise_priority(owner, request.priority_time) && owner.waiting_request != nullptr) {
+          wakeups.add_task(owner.session_task);
+        }
       }
       remaining_count -= (get_conflict_mask(request) & get_mode_bit(*holder->request)) != 0 ? 1 : 0;
     }
@@ -198,7 +240,7 @@ struct LockEntry {
     request.is_granted.store(false, std::memory_order_relaxed);
   }
 
-  void add_waiter(LockRequest& request, Waiters::iterator position) REQUIRES(shard.mutex);
+  void add_waiter(LockRequest& request, WakeupList& wakeups) REQUIRES(shard.mutex);
   Waiters::iterator dequeue_waiter(Waiters::iterator position) REQUIRES(shard.mutex);
 
   void remove_waiter(LockRequest& request) REQUIRES(shard.mutex) {
@@ -287,13 +329,18 @@ void LockShard::remove_entry(const LockEntry& entry) {
   }
 }
 
-void LockEntry::add_waiter(LockRequest& request, Waiters::iterator position) {
+void LockEntry::add_waiter(LockRequest& request, WakeupList& wakeups) {
   if (waiting.empty()) {
     shard.awaited_entries.insert(this);
   }
-  mark_blocking_holders(request);
+  request.priority_time = request.owner->priority_time;
+  const auto position = find_position(request, request.priority_time);
+  if (position != waiting.end()) {
+    raise_priority(*request.owner, (*position)->priority_time);
+    request.priority_time = std::min(request.priority_time, (*position)->priority_time);
+  }
+  mark_blocking_holders(request, wakeups);
   may_have_rechecked_waiters |= request.is_rechecked_after_write;
-  request.grant_number = grant_count;
   waiting_modes.add_request(request);
   waiting.insert(position, &request);
 }
@@ -312,8 +359,10 @@ namespace {
 // itself waiting. A holder that starts to wait later looks for a cycle itself.
 bool may_be_in_cycle(const LockRequest& request) {
   const LockEntry& entry = *request.entry;
+  WakeupList wakeups;
   const LockGuard guard(entry.shard.mutex);
-  entry.mark_blocking_holders(request);  // A session's advisory lock outlasts its transactions.
+  // A session's advisory lock outlasts its transactions.
+  entry.mark_blocking_holders(request, wakeups);
   const bool is_blocked_by_holder = entry.is_blocked_by_holder(request);
   const size_t waiting_count =
       std::ranges::count_if(entry.granted, [&](const LockEntry::Holder& holder) {
@@ -324,6 +373,24 @@ bool may_be_in_cycle(const LockRequest& request) {
   const unsigned apply_mask =
       entry.is_row_lock ? get_mode_bit({.mode = static_cast<LockMode>(RowLockMode::kApply)}) : 0;
   return waiting_count > entry.waiting_modes.count_requests(apply_mask);
+}
+
+// Moves `request` to the position of its owner's new priority.
+void requeue_request(LockRequest& request) {
+  LockEntry& entry = *request.entry;
+  WakeupList wakeups;
+  const LockGuard guard(entry.shard.mutex);
+  if (request.is_granted) {
+    return;
+  }
+  if (entry.is_row_lock) {
+    entry.dequeue_waiter(std::ranges::find(entry.waiting, &request));
+    entry.add_waiter(request, wakeups);
+    entry.grant_waiters(wakeups);
+  } else {
+    request.priority_time = request.owner->priority_time;
+    entry.mark_blocking_holders(request, wakeups);
+  }
 }
 
 // Returns true if `start` transitively waits for its own owner. Needs the mutexes of all shards.
@@ -398,6 +465,7 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
                                                                     LockRequest& request,
                                                                     const AcquireOptions& options) {
   LockShard& shard = get_shard(key);
+  WakeupList wakeups;
   UniqueLock guard(shard.mutex);
   LockEntry& entry = shard.find_or_add_entry(key);
   assume_held(entry.shard.mutex);  // It is shard.mutex.
@@ -406,14 +474,14 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
     entry.object_oid = options.object_oid;
   }
   request.own_conflict_count = 0;
+  request.blocked_by_owner_mask = 0;
+  request.is_sampled_wait = false;
   bool is_blocked = false;
-  auto position = entry.waiting.end();
   // Callers remember their table locks, but not the shared row locks that they hold.
   if ((entry.granted_modes.get_mask() & get_conflict_mask(request)) != 0 ||
       !entry.waiting.empty() || (entry.is_row_lock && !entry.granted.empty())) {
-    unsigned blocked_by_owner_mask = 0;
     for (const LockMode mode : options.spilled_modes) {
-      blocked_by_owner_mask |= get_conflict_mask({.mode = mode});
+      request.blocked_by_owner_mask |= get_conflict_mask({.mode = mode});
     }
     for (const auto& [owner, held] : entry.granted) {
       if (owner != request.owner) {
@@ -423,12 +491,10 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
         return AcquireResult{Outcome::kAlreadyHeld,
                              entry.copy_pending_version(options.value_buffer)};
       }
-      blocked_by_owner_mask |= get_conflict_mask(*held);
+      request.blocked_by_owner_mask |= get_conflict_mask(*held);
       request.own_conflict_count += are_modes_conflicting(held->mode, request.mode) ? 1 : 0;
     }
-    // An upgrade precedes the first request that waits for its owner. It passes no other, or the
-    // key share of a foreign key check would let a stream of writers starve those.
-    position = entry.find_first_waiter(blocked_by_owner_mask);
+    const auto position = entry.find_position(request, request.owner->priority_time);
     const auto first_conflict = entry.find_first_waiter(get_conflict_mask(request));
     is_blocked = entry.is_blocked_by_holder(request) ||
                  (first_conflict < position && !entry.can_pass_waiter(**first_conflict));
@@ -445,8 +511,10 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
     return AcquireResult{Outcome::kAcquired, entry.copy_pending_version(options.value_buffer)};
   }
   begin_wait(request, options.is_waiting);
-  entry.add_waiter(request, position);
+  request.grant_number = entry.grant_count;
+  entry.add_waiter(request, wakeups);
   guard.unlock();
+  wakeups.unpark_tasks();
   // Counts the wait, and copies the pending version to `value_buffer` unless that is null.
   const auto finish_wait = [&](std::string* value_buffer) {
     const Duration duration = get_monotonic_time() - request.owner->wait_start_time;
@@ -454,6 +522,10 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
     LockWaitTotals& totals = shard.wait_totals[options.object_oid];
     ++totals.count;
     totals.duration += duration;
+    if (entry.is_row_lock && !entry.is_commit_lock(request)) {
+      const uint64_t count = shard.row_waits.record_wait(key, options.object_oid, duration);
+      request.is_sampled_wait = count < kWaitSampleInterval || count % kWaitSampleInterval == 0;
+    }
     return entry.copy_pending_version(value_buffer);
   };
   // The lock is contended, so others will queue behind this task until its transaction ends.
@@ -483,6 +555,9 @@ bool LockTable::wait_for_grant(LockRequest& request, const AcquireOptions& optio
   const auto needs_check = [&] {
     return options.is_obsolete != nullptr && request.needs_obsolescence_check;
   };
+  const auto needs_requeue = [&] {
+    return request.owner->priority_time.load() < request.priority_time;
+  };
   request.needs_obsolescence_check = true;
   // Reservations come in any order, so only the queue can make a cycle of them. They look early.
   Duration interval =
@@ -493,8 +568,10 @@ bool LockTable::wait_for_grant(LockRequest& request, const AcquireOptions& optio
       if ((*options.is_obsolete)()) {
         return false;
       }
+    } else if (needs_requeue()) {
+      requeue_request(request);
     } else if (!runtime::Task::get_current().wait_until(
-                   [&] { return is_granted() || needs_check(); },
+                   [&] { return is_granted() || needs_check() || needs_requeue(); },
                    std::min(options.deadline, search_time))) {
       check_lock_deadline(options.deadline);
       resolve_deadlock(request);
@@ -527,7 +604,7 @@ void LockTable::wait_intermittently(LockRequest& request, TimePoint deadline) {
       }
       request.owner->waiting_request = should_queue ? &request : nullptr;
       if (should_queue) {
-        entry.add_waiter(request, entry.waiting.end());
+        entry.add_waiter(request, wakeups);
       } else {
         entry.dequeue_waiter(std::ranges::find(entry.waiting, &request));
       }
@@ -702,6 +779,34 @@ std::map<Oid, LockWaitTotals> LockTable::collect_wait_totals(
     }
   }
   return sums;
+}
+
+std::vector<AwaitedRow> LockTable::list_awaited_rows() {
+  std::vector<AwaitedRow> rows;
+  for (LockShard& shard : shards_) {
+    const auto first_index = std::ssize(rows);
+    const LockGuard guard(shard.mutex);
+    std::ranges::copy(shard.row_waits.get_rows(), std::back_inserter(rows));
+    for (const LockEntry* entry : shard.awaited_entries) {
+      if (entry->is_row_lock) {
+        const auto row =
+            std::ranges::find(rows.begin() + first_index, rows.end(), entry->key, &AwaitedRow::key);
+        (row != rows.end() ? *row : rows.emplace_back(AwaitedRow{entry->key, entry->object_oid}))
+            .waiter_count = entry->waiting.size();
+      }
+    }
+  }
+  return rows;
+}
+
+void LockTable::set_reservable_columns(const LockRequest& request,
+                                       std::vector<size_t> column_indexes) {
+  if (request.entry == nullptr) {
+    return;  // The lock has been spilled.
+  }
+  LockShard& shard = request.entry->shard;
+  const LockGuard guard(shard.mutex);
+  shard.row_waits.set_reservable_columns(request.entry->key, std::move(column_indexes));
 }
 
 }  // namespace walshift::transaction

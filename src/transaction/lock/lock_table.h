@@ -10,6 +10,7 @@
 
 #include "common/identifiers.h"
 #include "transaction/lock/lock_request.h"
+#include "transaction/lock/row_wait_statistics.h"
 
 namespace walshift::transaction {
 
@@ -34,14 +35,10 @@ struct LockStatus {
   std::optional<TimePoint> wait_start_time;  // nullopt if the lock is granted.
 };
 
-struct LockWaitTotals {
-  uint64_t count = 0;
-  Duration duration{};
-};
-
 // Locks on keys, with deadlock detection, and the pending version of each key whose lock was
-// released early. Requests are served in order, except that a row lock which conflicts with no
-// holder passes the waiters, as in PostgreSQL. Thread-safe.
+// released early. Requests for a row are served by LockOwner::priority_time, and others in order
+// (journal/lock-scheduling.md). A row lock which conflicts with no holder passes the waiters, as in
+// PostgreSQL. Thread-safe.
 class LockTable {
  public:
   enum class Outcome { kAcquired, kAcquiredAfterWait, kAlreadyHeld, kUnavailable };
@@ -103,6 +100,11 @@ class LockTable {
   // Returns the finished waits by AcquireOptions::object_oid, and forgets those of the objects that
   // `should_keep` rejects.
   std::map<Oid, LockWaitTotals> collect_wait_totals(const std::function<bool(Oid)>& should_keep);
+  // Returns the rows that have waiters, and those with the most wait time.
+  std::vector<AwaitedRow> list_awaited_rows();
+  // Sets AwaitedRow::reservable_column_indexes for the row of the granted `request`.
+  static void set_reservable_columns(const LockRequest& request,
+                                     std::vector<size_t> column_indexes);
 
   static bool are_modes_conflicting(LockMode left, LockMode right);
   // Returns true if whatever conflicts with `weaker` also conflicts with `mode`.

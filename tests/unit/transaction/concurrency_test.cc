@@ -1,5 +1,8 @@
+#include <deque>
+
 #include "runtime/event_loop.h"
 #include "tests/unit/transaction/database_fixture.h"
+#include "transaction/primary_state.h"
 
 namespace walshift::transaction {
 namespace {
@@ -226,6 +229,116 @@ TEST_F(ConcurrencyTest, OverlappingSharedRowLocksPassAWaiterWithoutStarvingIt) {
   EXPECT_EQ(pass_count, 51);
   first = nullptr;
   EXPECT_EQ(lock.get(), "00000");
+}
+
+// Each of its transactions appends a digit to the amounts of its rows, and commits.
+class LockOrderTest : public ConcurrencyTest {
+ protected:
+  struct Session {
+    std::atomic<bool> is_waiting = false;
+    std::future<SqlState> task;
+  };
+
+  // Returns once the transaction waits for a lock.
+  void start_session(int64_t digit, const std::vector<int64_t>& ids) {
+    Session& session = sessions.emplace_back();
+    session.task = start_task([=, this, &session] {
+      Transaction transaction(*database,
+                              {.term = term, .is_waiting_for_lock = &session.is_waiting});
+      for (const int64_t id : ids) {
+        transaction.begin_statement();
+        const LockedRow row = transaction.get_row_locker().lock_row(table, make_key(id)).value();
+        const Item item = make_item(row.values);
+        transaction.get_writer().update_row(table, row, make_row({id, id, item[2] * 10 + digit}));
+      }
+      transaction.commit();
+    });
+    while (!session.is_waiting) {
+      std::this_thread::yield();
+    }
+  }
+
+  void wait_for_queue(int64_t id, size_t waiter_count) {
+    const auto has_waiters = [&](const AwaitedRow& row) {
+      return row.key == make_key(id) && row.waiter_count == waiter_count;
+    };
+    while (std::ranges::none_of(get_lock_table().list_awaited_rows(), has_waiters)) {
+      std::this_thread::yield();
+    }
+  }
+
+  LockTable& get_lock_table() { return database->find_primary_state(term)->get_lock_table(); }
+
+  Items finish_sessions() {
+    for (Session& session : sessions) {
+      EXPECT_EQ(session.task.get(), "00000");
+    }
+    return scan_committed_items();
+  }
+
+  std::deque<Session> sessions;
+};
+
+TEST_F(LockOrderTest, FirstWaitsAreServedInOrder) {
+  add_amount(*first, 2, 0);
+  start_session(1, {2});
+  start_session(2, {1, 2});
+  start_session(3, {2});
+  first = nullptr;
+  EXPECT_EQ(finish_sessions(), (Items{{1, 1, 2}, {2, 2, 123}}));
+}
+
+TEST_F(LockOrderTest, TransactionKeepsThePriorityOfItsFirstWait) {
+  add_amount(*first, 1, 0);
+  add_amount(*second, 2, 0);
+  start_session(1, {1, 2});
+  start_session(2, {2});
+  first = nullptr;
+  wait_for_queue(2, 2);
+  second = nullptr;
+  EXPECT_EQ(finish_sessions(), (Items{{1, 1, 1}, {2, 2, 12}}));
+}
+
+TEST_F(LockOrderTest, PriorityPassesAlongAChainOfWaitingHolders) {
+  commit_items({{3, 3, 0}, {4, 4, 0}});
+  add_amount(*first, 1, 0);
+  add_amount(*second, 4, 0);
+  start_session(1, {1, 2});
+  start_session(2, {4});
+  start_session(3, {3, 4});
+  start_session(4, {2, 3});
+  const auto get_first_wait_time = [&] {
+    const std::vector<LockStatus> locks = get_lock_table().list_locks();
+    return std::ranges::find_if(locks,
+                                [&](const LockStatus& lock) {
+                                  return lock.key == make_key(4) && lock.wait_start_time;
+                                })
+        ->wait_start_time;
+  };
+  const auto initial_wait_time = get_first_wait_time();
+  first = nullptr;
+  const TimePoint deadline = make_deadline(30s);
+  while (get_first_wait_time() == initial_wait_time && get_monotonic_time() < deadline) {
+    std::this_thread::yield();
+  }
+  second = nullptr;
+  EXPECT_EQ(finish_sessions(), (Items{{1, 1, 1}, {2, 2, 41}, {3, 3, 34}, {4, 4, 32}}));
+}
+
+TEST(RowWaitStatisticsTest, NewHotRowDisplacesEarlierOnesAndOutlastsColdOnes) {
+  RowWaitStatistics statistics;
+  for (int index = 0; index < 100; ++index) {
+    statistics.record_wait("old" + std::to_string(index), 1, 100ms);
+  }
+  for (int index = 0; index < 10'000; ++index) {
+    statistics.record_wait(index % 4 == 0 ? "hot" : std::to_string(index), 1, 1ms);
+  }
+  const auto rows = statistics.get_rows();
+  EXPECT_EQ(rows.size(), RowWaitStatistics::kMaxRowCount);
+  const auto row = std::ranges::find(rows, "hot", &AwaitedRow::key);
+  ASSERT_NE(row, rows.end());
+  EXPECT_GT(row->totals.count, 2000);
+  EXPECT_EQ(row->totals.duration, row->totals.count * 1ms);
 }
 
 TEST_F(ConcurrencyTest, IndexBuildIncludesAnAppendedCommit) {
