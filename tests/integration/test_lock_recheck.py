@@ -121,9 +121,9 @@ class StatementGenerator:
         return f"SELECT * FROM {items} WHERE {where} {order} FOR UPDATE OF t"
 
 
-def run_after_change(runner, change, statement, waits=True):
+def run_after_change(runner, change, statement, waits=True, rows="id = 1"):
     """Returns the statement's SQLSTATE or its tag and rows, and the final rows."""
-    update = f"UPDATE t SET {change} WHERE id = 1"
+    update = f"UPDATE t SET {change} WHERE {rows}"
     steps = [f"a: {update}{'' if waits else '; COMMIT'}", f"b: {statement}", "a: COMMIT"]
     results, final_rows = runner.run_schedule("READ COMMITTED", steps, setup=RESET)
     result = results[1][1]
@@ -171,4 +171,21 @@ def test_common_recheck_does_not_fail(prepared_runners, clauses):
     statement = f"UPDATE t SET note = note + 10 {clauses} RETURNING *"
     for change in CHANGES[:3]:
         actual, expected = (run_after_change(each, change, statement) for each in prepared_runners)
+        assert actual == expected
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT * FROM t a JOIN t b ON b.amount = a.amount + 1 FOR UPDATE",
+    "SELECT * FROM t a JOIN t b ON b.amount = a.amount + 1 ORDER BY -a.id FOR SHARE OF b",
+    "SELECT * FROM t a LEFT JOIN tiers ON low = a.amount JOIN t b ON b.amount = coalesce(high, 12)"
+    " FOR UPDATE OF a, b",
+    "SELECT * FROM t a, t b WHERE a.id < b.id AND EXISTS"
+    " (SELECT FROM tiers WHERE low = 10 * a.id AND b.amount <= high) FOR UPDATE",
+    "SELECT * FROM tiers, LATERAL (SELECT * FROM t WHERE amount = low FOR UPDATE) s",
+    "WITH d AS (DELETE FROM t a USING t b WHERE b.amount = a.amount + 1 RETURNING a.*) TABLE d",
+])
+def test_recheck_of_two_changed_rows_matches_postgres(prepared_runners, statement):
+    for change in ["note = 1", "amount = amount + 1", "amount = amount + id / 2", "amount = 11"]:
+        actual, expected = (run_after_change(runner, change, statement, rows="id IN (1, 3)")
+                            for runner in prepared_runners)
         assert actual == expected
