@@ -21,6 +21,12 @@ constexpr int kMaxFramesPerRound = 256;
 void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
   const absl::Cleanup close_link = [this] { close(); };
   connection.set_max_message_size(LinkStream::kMaxFrameDataSize + 16);
+  {
+    const LockGuard guard(mutex_);
+    const bool is_node = callbacks.accept_stream != nullptr;
+    input_window_size_ = is_node ? LinkStream::kWindowSize : LinkStream::kMaxWindowSize;
+    free_window_size_ = is_node && version_ >= kFormatVersion4 ? LinkStream::kSharedWindowSize : 0;
+  }
   runtime::Transport& transport = connection.get_transport();
   TimePoint status_time = get_monotonic_time();
   for (bool is_readable = true;;) {

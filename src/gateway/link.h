@@ -83,6 +83,8 @@ class Link : public std::enable_shared_from_this<Link> {
   mutable AdaptiveMutex mutex_;  // Also guards the members of the streams.
   bool is_closed_ GUARDED_BY(mutex_) = false;
   std::string output_ GUARDED_BY(mutex_);
+  size_t input_window_size_ GUARDED_BY(mutex_) = 0;  // Of each stream.
+  size_t free_window_size_ GUARDED_BY(mutex_) = 0;   // Of LinkStream::kSharedWindowSize.
   uint64_t last_stream_id_ GUARDED_BY(mutex_) = 0;
   absl::flat_hash_map<uint64_t, LinkStream*> streams_ GUARDED_BY(mutex_);
   std::atomic<bool> is_sending_ = false;  // The connection has output that take_output gave it.

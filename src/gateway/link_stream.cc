@@ -7,7 +7,19 @@ using runtime::WakeupList;
 LinkStream::~LinkStream() {
   shut_down();
   const LockGuard guard(link_->mutex_);
+  set_unacknowledged_size_unlocked(0);
   link_->streams_.erase(id_);
+}
+
+size_t LinkStream::get_writable_size_unlocked() const {
+  const size_t window_size = kWindowSize + get_shared_size_unlocked() + link_->free_window_size_;
+  return is_open_unlocked() ? std::min(window_size, kMaxWindowSize) - unacknowledged_size_ : 0;
+}
+
+void LinkStream::set_unacknowledged_size_unlocked(size_t size) {
+  link_->free_window_size_ += get_shared_size_unlocked();
+  unacknowledged_size_ = size;
+  link_->free_window_size_ -= get_shared_size_unlocked();
 }
 
 void LinkStream::bind_to_current_task() {
@@ -23,22 +35,23 @@ void LinkStream::wake_unlocked(WakeupList& wakeups) const {
 
 void LinkStream::handle_frame_unlocked(Link::FrameType type, protocol::MessageReader& reader,
                                        WakeupList& wakeups) {
-  const auto check_window = [this](uint64_t size, size_t used_size) {
-    if (size > kWindowSize - used_size) {
-      throw Error(sql_state::kProtocolViolation, "stream {} exceeds its window of {} bytes", id_,
-                  kWindowSize);
+  const auto check_window = [this](uint64_t size, size_t max_size) {
+    if (size > max_size) {
+      throw Error(sql_state::kProtocolViolation, "stream {} exceeds its window by {} bytes", id_,
+                  size - max_size);
     }
   };
   wake_unlocked(wakeups);
   switch (type) {
     case Link::FrameType::kData:
-      check_window(reader.get_remaining().size(), input_.size() + consumed_size_);
+      check_window(reader.get_remaining().size() + input_.size() + consumed_size_,
+                   link_->input_window_size_);
       input_ += is_closed_ ? std::string_view() : reader.get_remaining();
       return;
     case Link::FrameType::kCredit: {
       const uint64_t size = reader.read_varint();
-      check_window(size, credit_size_);
-      credit_size_ += size;
+      check_window(size, unacknowledged_size_);
+      set_unacknowledged_size_unlocked(unacknowledged_size_ - size);
       return;
     }
     case Link::FrameType::kClose:
@@ -97,7 +110,7 @@ void LinkStream::confirm_delivery() { send_frame(Link::FrameType::kDelivery, {})
 
 bool LinkStream::is_writable() const {
   const LockGuard guard(link_->mutex_);
-  return credit_size_ > 0 && is_open_unlocked();
+  return get_writable_size_unlocked() > 0;
 }
 
 void LinkStream::set_probe_handler(ProbeHandler handler) {
@@ -145,7 +158,7 @@ bool LinkStream::wait_ready(bool is_write_pending, TimePoint deadline) {
   const auto is_readable = [this]() REQUIRES(link_->mutex_) {
     return !input_.empty() || !is_open_unlocked();
   };
-  if (!is_readable() && !(is_write_pending && credit_size_ > 0)) {
+  if (!is_readable() && !(is_write_pending && get_writable_size_unlocked() > 0)) {
     guard.unlock();
     const runtime::WaitScope scope(is_write_pending ? runtime::WaitEvent::kClientWrite
                                                     : runtime::WaitEvent::kClientRead);
@@ -158,8 +171,8 @@ bool LinkStream::wait_ready(bool is_write_pending, TimePoint deadline) {
 size_t LinkStream::try_write(std::string_view bytes) {
   WakeupList wakeups;
   const LockGuard guard(link_->mutex_);
-  bytes = bytes.substr(0, is_open_unlocked() ? credit_size_ : 0);
-  credit_size_ -= bytes.size();
+  bytes = bytes.substr(0, get_writable_size_unlocked());
+  set_unacknowledged_size_unlocked(unacknowledged_size_ + bytes.size());
   for (size_t offset = 0; offset < bytes.size(); offset += kMaxFrameDataSize) {
     link_->add_frame_unlocked(Link::FrameType::kData, id_, bytes.substr(offset, kMaxFrameDataSize),
                               wakeups);
@@ -189,7 +202,7 @@ void LinkStream::wait_for_peer(const std::function<bool()>& condition, TimePoint
 }
 
 void LinkStream::wait_writable(TimePoint deadline, runtime::Interrupts interrupts) {
-  wait_for_peer([this]() REQUIRES(link_->mutex_) { return credit_size_ > 0 && is_open_unlocked(); },
+  wait_for_peer([this]() REQUIRES(link_->mutex_) { return get_writable_size_unlocked() > 0; },
                 deadline, interrupts);
 }
 

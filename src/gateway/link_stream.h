@@ -9,6 +9,10 @@ namespace walshift::gateway {
 class LinkStream final : public runtime::Transport {
  public:
   static constexpr size_t kWindowSize = size_t{128} << 10;
+  // From version 4, a node's streams can exceed that window, by kSharedWindowSize together. That
+  // bounds how long bulk output delays the link's other sessions (journal/link-window.md).
+  static constexpr size_t kMaxWindowSize = size_t{1} << 20;
+  static constexpr size_t kSharedWindowSize = size_t{2} << 20;
   static constexpr size_t kMaxFrameDataSize = size_t{32} << 10;
 
   enum class State {
@@ -63,6 +67,11 @@ class LinkStream final : public runtime::Transport {
   }
   void handle_frame_unlocked(Link::FrameType type, protocol::MessageReader& reader,
                              runtime::WakeupList& wakeups) REQUIRES(link_->mutex_);
+  size_t get_shared_size_unlocked() const REQUIRES(link_->mutex_) {
+    return std::max(unacknowledged_size_, kWindowSize) - kWindowSize;
+  }
+  size_t get_writable_size_unlocked() const REQUIRES(link_->mutex_);
+  void set_unacknowledged_size_unlocked(size_t size) REQUIRES(link_->mutex_);
   void consume_input_unlocked(size_t size, runtime::WakeupList& wakeups) REQUIRES(link_->mutex_);
   void wake_unlocked(runtime::WakeupList& wakeups) const REQUIRES(link_->mutex_);
   void send_frame(Link::FrameType type, std::string_view payload);
@@ -78,7 +87,7 @@ class LinkStream final : public runtime::Transport {
   std::string input_ GUARDED_BY(link_->mutex_);
   // The input for which the peer has not got its credit back.
   size_t consumed_size_ GUARDED_BY(link_->mutex_) = 0;
-  size_t credit_size_ GUARDED_BY(link_->mutex_) = kWindowSize;
+  size_t unacknowledged_size_ GUARDED_BY(link_->mutex_) = 0;  // The output that awaits its credit.
   std::optional<OutputState> delivery_request_ GUARDED_BY(link_->mutex_);
   bool is_delivered_ GUARDED_BY(link_->mutex_) = false;
   bool is_closed_ GUARDED_BY(link_->mutex_) = false;

@@ -413,6 +413,28 @@ def test_recovered_response_does_not_wait_for_a_table_lock(shared_node, proxy, g
         encode_execution("add") + encode_execution("read") + SYNC)) == b"2C2DDCZ"
 
 
+def test_bulk_output_exceeds_its_window_without_credit(shared_node, proxy, gateway, stack):
+    query = "SELECT repeat('x', 1000) FROM generate_series(1, 1000000)"
+    for _ in range(3):  # Each must return its part of the shared window.
+        with contextlib.ExitStack() as session_stack:
+            session = RawSession(session_stack, gateway)
+            session.send_request(query)
+            session.stream.read(1000)
+    wait_until(lambda: not shared_node.execute(
+        "SELECT FROM pg_stat_activity WHERE query = %s", [query]), "the end of the sessions")
+    session = RawSession(stack, gateway)
+    requests = []
+
+    def drop_input_after_the_query(data):
+        has_sent_query = b"generate_series" in b"".join(requests)
+        requests.append(data)
+        return b"" if has_sent_query else data
+
+    proxy.rewrite_input = drop_input_after_the_query
+    session.send_request(query)
+    assert session.stream.read(900_000).count(b"x" * 1000) > 800
+
+
 def test_link_of_release_2_is_refused_with_the_upgrade_step(shared_node):
     with socket.create_connection(("127.0.0.1", shared_node.port)) as link:
         link.sendall(struct.pack("!I2sHB", 9, b"WL", 2, 0))
