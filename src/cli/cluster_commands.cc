@@ -147,6 +147,10 @@ std::vector<NodeLayout> prepare_nodes(const Path& data_directory, const ClusterO
   if (host.empty()) {
     for (const Path& directory : create_missing_clusters(data_directory, options)) {
       fmt::print("Created a new, empty cluster in \"{}\".\n", absolute(directory).native());
+      if (const std::string defect = find_placement_defect(place_clusters(options).front());
+          !options.zones.empty() && !defect.empty()) {
+        fmt::print("It cannot survive the loss of a zone: {}.\n", defect);
+      }
     }
     std::fflush(stdout);
   }

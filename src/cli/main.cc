@@ -1,3 +1,4 @@
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <re2/re2.h>
 #include <sys/resource.h>
@@ -53,6 +54,17 @@ struct Arguments {
   bool creates_cluster = false;
 };
 
+// CLI11 would read a leading zero as the prefix of an octal number.
+CLI::Validator make_decimal_range(int minimum, int maximum) {
+  const auto remove_leading_zeros = [](std::string& text) {
+    if (int value = 0; absl::SimpleAtoi(text, &value)) {
+      text = std::to_string(value);
+    }
+    return std::string();
+  };
+  return CLI::Validator(remove_leading_zeros, "") & CLI::Range(minimum, maximum);
+}
+
 void add_serve_command(CLI::App& app, Arguments& arguments) {
   CLI::App* serve = app.add_subcommand("serve", "Run one node in the foreground");
   serve->add_option("--config", arguments.path, "The node's TOML file")
@@ -96,13 +108,13 @@ void add_creation_options(CLI::App& command, ClusterOptions& options) {
       ->type_name("NAME")
       ->check(validate_cluster_name);
   command.add_option("--base-port", options.base_port, "The first port; each new cluster takes 20")
-      ->check(CLI::Range(1, 65535))
+      ->transform(make_decimal_range(1, 65535))
       ->capture_default_str();
   command.add_option("--nodes", options.node_count, "The number of nodes in each new cluster")
-      ->check(CLI::Range(1, kMaxNodeCount))
+      ->transform(make_decimal_range(1, kMaxNodeCount))
       ->capture_default_str();
   command.add_option("--clusters", options.cluster_count, "The number of clusters")
-      ->check(CLI::Range(1, 1000))
+      ->transform(make_decimal_range(1, 1000))
       ->capture_default_str();
   command.add_option("--set", "Write a setting into the nodes' configuration files")
       ->type_name("NAME=VALUE")
@@ -137,7 +149,7 @@ CLI::Option* add_member_options(CLI::App& command, consensus::MemberChange& chan
       ->type_name("NAME")
       ->each([&](const std::string& name) { change.zone = consensus::parse_zone(name); });
   command.add_option("--priority", change.priority, "Leadership moves to the highest; 1 at first")
-      ->check(CLI::Range(0, consensus::kMaxPriority));
+      ->transform(make_decimal_range(0, consensus::kMaxPriority));
   return command.add_flag_callback(
       "--non-voting", [&] { change.is_voting = false; },
       "The node serves only reads and consumers");
@@ -453,7 +465,7 @@ void add_backup_commands(CLI::App& app, Arguments& arguments) {
       ->check(CLI::ExistingDirectory);
   prune->add_option("--keep", arguments.keep_count, "The number of backups of each cluster to keep")
       ->required()
-      ->check(CLI::Range(1, 1'000'000));
+      ->transform(make_decimal_range(1, 1'000'000));
   add_archive_option(*prune, source);
   prune->callback(
       [&] { prune_backups(arguments.path, arguments.keep_count, source.archive_directories); });

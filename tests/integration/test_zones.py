@@ -59,6 +59,19 @@ def test_status_names_the_failures_that_would_stop_writes(start_cluster):
                            for line in third.fetch_text("/metrics").splitlines()), "the metric")
 
 
+def test_up_names_a_defective_layout_and_reads_decimal_numbers(walshift_binary, tmp_path,
+                                                               base_port):
+    def run_cluster_command(*arguments):
+        return run_command(walshift_binary, "cluster", *arguments, "--data-directory", tmp_path)
+
+    try:
+        assert "cannot survive the loss of a zone" in run_cluster_command(
+            "up", "--nodes=2", "--zones=a,b", f"--base-port=0{base_port}").stdout
+        assert f":{base_port} " in run_cluster_command("status").stdout
+    finally:
+        run_cluster_command("down")
+
+
 def test_one_zone_acknowledges_no_commit_and_status_says_why(start_cluster):
     cluster = start_cluster(zones=ZONES)
     first, second, third, fourth = cluster.nodes
