@@ -14,6 +14,7 @@
 #include "node/node.h"
 #include "node/slot_lag.h"
 #include "runtime/crash_report.h"
+#include "runtime/huge_pages.h"
 #include "runtime/signals.h"
 #include "runtime/worker.h"
 #include "server/client_listener.h"
@@ -199,6 +200,7 @@ int run_server(const Path& configuration_path, bool creates_cluster, void (*purg
       purge_memory();
     }
   });
+  const runtime::Worker page_collapser("huge-pages", runtime::run_huge_page_task);
   SettingService settings(configuration_path);
   while (true) {
     const int signal_number =
