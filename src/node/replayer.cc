@@ -4,6 +4,7 @@
 
 #include "common/corruption.h"
 #include "common/log.h"
+#include "runtime/time_slice.h"
 #include "transaction/record/commit_record.h"
 #include "wal/reader.h"
 
@@ -28,6 +29,7 @@ Replayer::Replayer(const Checkpoint& checkpoint, wal::Wal& wal,
       is_rich_(checkpoint.is_rich) {
   database_.publish(checkpoint.redo_lsn);
   worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] {
+    runtime::request_short_time_slice();
     const absl::Cleanup unlocker = [this] { control_record_lock_ = {}; };
     try {
       replay_records(redo_lsn);

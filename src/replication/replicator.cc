@@ -20,6 +20,7 @@
 #include "replication/vote_file.h"
 #include "replication/witness_file.h"
 #include "runtime/handshake_queue.h"
+#include "runtime/time_slice.h"
 
 namespace walshift::replication {
 namespace {
@@ -91,6 +92,7 @@ class Replicator::Implementation final : private consensus::Environment {
   const Status& get_status_on_loop() const { return read_as_only_writer(status_); }
 
   void start() {
+    loop_.post(runtime::request_short_time_slice);
     loop_.spawn([this] { run_timer(); });
     loop_.spawn([this] { run_acceptor(); });
     network_.start();

@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/corruption.h"
 #include "common/crypto.h"
+#include "runtime/time_slice.h"
 #include "runtime/worker.h"
 #include "wal/segment_store.h"
 #include "wal/sync_pacer.h"
@@ -427,6 +428,7 @@ Lsn Wal::find_segment_end(Lsn lsn) const { return segments_->find_segment_end(ls
 
 void Wal::run_flusher() {
   runtime::set_thread_name("wal-flush");
+  runtime::request_short_time_slice();
   const auto has_pending_records = [&]() REQUIRES(mutex_) {
     return tail_->get_end_lsn() > flush_watermark_.get_lsn();
   };
