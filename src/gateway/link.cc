@@ -16,6 +16,9 @@ constexpr size_t kMaxUnsentSize = size_t{4} << 20;
 // Bounds the delay of output while input keeps arriving.
 constexpr int kMaxFramesPerRound = 256;
 
+// The streams of this many frames become ready with one acquisition of the scheduler's mutex.
+constexpr int kFramesPerWakeup = 16;
+
 }  // namespace
 
 void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
@@ -36,14 +39,20 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
     const bool is_silent = now - input_time >= idle_timeout_.load();
     // After a pause of this process, input can be waiting although no event has reported it.
     is_readable |= is_silent;
-    for (int count = 0; count < kMaxFramesPerRound &&
+    runtime::WakeupList stream_wakeups;
+    for (int count = 1; count <= kMaxFramesPerRound &&
                         (std::exchange(is_readable, false) || connection.has_buffered_message());
          ++count) {
       if (const std::optional<protocol::Message> frame = connection.try_read_message()) {
         input_time_.store(now, std::memory_order_relaxed);
-        handle_frame(*frame, callbacks);
+        handle_frame(*frame, callbacks, stream_wakeups);
+      }
+      if (count % kFramesPerWakeup == 0) {
+        stream_wakeups.unpark_tasks();
+        runtime::yield_after_long_step(runtime::Interrupts::kFatalOnly);
       }
     }
+    stream_wakeups.unpark_tasks();
     if (is_silent && get_input_time() != now) {
       throw Error(sql_state::kConnectionFailure, "{} has sent nothing for {} ms",
                   format_address(peer_address_), (now - input_time) / 1ms)
@@ -85,15 +94,14 @@ void Link::take_output(std::string& output) {
   }
 }
 
-void Link::handle_frame(const protocol::Message& frame, const Callbacks& callbacks) {
-  runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
+void Link::handle_frame(const protocol::Message& frame, const Callbacks& callbacks,
+                        runtime::WakeupList& wakeups) {
   const auto type = static_cast<FrameType>(frame.type);
   protocol::MessageReader reader(frame.body);
   const uint64_t stream_id = reader.read_varint();
   if (type == FrameType::kStatus) {
     return callbacks.handle_status(reader.get_remaining());
   }
-  runtime::WakeupList wakeups;
   UniqueLock guard(mutex_);
   if (type == FrameType::kOpen) {
     if (!callbacks.accept_stream || stream_id != ++last_stream_id_) {

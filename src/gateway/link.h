@@ -70,7 +70,8 @@ class Link : public std::enable_shared_from_this<Link> {
 
   void add_frame_unlocked(FrameType type, uint64_t stream_id, std::string_view payload,
                           runtime::WakeupList& wakeups) REQUIRES(mutex_);
-  void handle_frame(const protocol::Message& frame, const Callbacks& callbacks);
+  void handle_frame(const protocol::Message& frame, const Callbacks& callbacks,
+                    runtime::WakeupList& wakeups);
   void take_output(std::string& output);
 
   const runtime::Address peer_address_;

@@ -27,7 +27,8 @@ void LinkStream::bind_to_current_task() {
   task_ = runtime::Task::get_current().shared_from_this();
 }
 
-void LinkStream::wake_unlocked(WakeupList& wakeups) const {
+void LinkStream::wake_unlocked(WakeupList& wakeups) {
+  has_events_ = true;
   if (task_) {
     wakeups.add_task(task_);
   }
@@ -81,6 +82,8 @@ void LinkStream::consume_input_unlocked(size_t size, WakeupList& wakeups) {
   if (input_.empty() && input_.capacity() > kMaxIdleBufferSize) {
     input_.shrink_to_fit();
   }
+  has_events_.store(!input_.empty() || delivery_request_ || !is_open_unlocked(),
+                    std::memory_order_relaxed);
   consumed_size_ += size;
   if (consumed_size_ >= kWindowSize / 4) {
     std::string payload;
@@ -96,6 +99,9 @@ void LinkStream::send_frame(Link::FrameType type, std::string_view payload) {
 }
 
 LinkStream::Events LinkStream::take_input(std::string& input) {
+  if (!has_events_) {
+    return {State::kOpen, std::nullopt};
+  }
   WakeupList wakeups;
   const LockGuard guard(link_->mutex_);
   input += input_;
@@ -129,14 +135,14 @@ std::string LinkStream::take_probe_reply() {
 }
 
 std::optional<size_t> LinkStream::try_read(std::span<char> buffer) {
-  WakeupList wakeups;
-  const LockGuard guard(link_->mutex_);
-  if (input_.empty() && is_open_unlocked()) {
+  if (!has_events_) {
     return std::nullopt;
   }
+  WakeupList wakeups;
+  const LockGuard guard(link_->mutex_);
   const size_t size = input_.copy(buffer.data(), buffer.size());
   consume_input_unlocked(size, wakeups);
-  return size;
+  return size == 0 && is_open_unlocked() ? std::nullopt : std::optional(size);
 }
 
 size_t LinkStream::read_some(std::span<char> buffer, TimePoint deadline,

@@ -73,7 +73,7 @@ class LinkStream final : public runtime::Transport {
   size_t get_writable_size_unlocked() const REQUIRES(link_->mutex_);
   void set_unacknowledged_size_unlocked(size_t size) REQUIRES(link_->mutex_);
   void consume_input_unlocked(size_t size, runtime::WakeupList& wakeups) REQUIRES(link_->mutex_);
-  void wake_unlocked(runtime::WakeupList& wakeups) const REQUIRES(link_->mutex_);
+  void wake_unlocked(runtime::WakeupList& wakeups) REQUIRES(link_->mutex_);
   void send_frame(Link::FrameType type, std::string_view payload);
   // `condition` runs under the link's mutex.
   void wait_for_peer(const std::function<bool()>& condition, TimePoint deadline,
@@ -82,6 +82,9 @@ class LinkStream final : public runtime::Transport {
   const std::shared_ptr<Link> link_;
   const uint64_t id_;
   Duration output_timeout_{};
+  // False if a read would find nothing, so that it need not lock the mutex that all streams share.
+  // Written under that mutex.
+  std::atomic<bool> has_events_ = true;
 
   std::shared_ptr<runtime::Task> task_ GUARDED_BY(link_->mutex_);
   std::string input_ GUARDED_BY(link_->mutex_);

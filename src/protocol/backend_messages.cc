@@ -23,7 +23,8 @@ void write_report(std::string& output, BackendType type, std::string_view severi
 }  // namespace
 
 void write_empty_message(std::string& output, BackendType type) {
-  const MessageWriter writer(output, type);
+  const char message[] = {static_cast<char>(type), 0, 0, 0, sizeof(uint32_t)};
+  output.append(message, sizeof(message));
 }
 
 void write_row_description(std::string& output, std::span<const FieldDescription> fields) {

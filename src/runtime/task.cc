@@ -147,9 +147,9 @@ void Task::check_interrupts(Interrupts interrupts) {
   task.check_interrupts(task.are_interrupts_deferred_ ? Interrupts::kNone : interrupts);
 }
 
-[[gnu::noinline]] void yield_after_long_step() {
+[[gnu::noinline]] void yield_after_long_step(Interrupts interrupts) {
   slice_call_count += kCallsPerClockRead - 1 - slice_call_count % kCallsPerClockRead;
-  yield_if_due();
+  yield_if_due(interrupts);
 }
 
 void sleep_for(Duration duration, Interrupts interrupts) {

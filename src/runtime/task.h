@@ -181,7 +181,7 @@ inline void check_interrupts() { Task::get_current().check_interrupts(); }
 void yield_if_due(Interrupts interrupts = Interrupts::kAll);
 
 // Like yield_if_due, but each call reads the clock. For a step that can use up a time slice.
-void yield_after_long_step();
+void yield_after_long_step(Interrupts interrupts = Interrupts::kAll);
 
 // While one exists, the two functions above throw no interrupt in the current task. Waits and
 // check_interrupts still do.

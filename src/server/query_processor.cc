@@ -176,6 +176,7 @@ class QueryProcessor {
         return SessionEnd::kTerminated;
       }
       if (needs_input) {
+        prefetch_bound_statement(message);
         task_.yield_to_batch();
       }
       if (is_skipping_until_sync_ && message.type != FrontendType::kSync) {
@@ -216,6 +217,13 @@ class QueryProcessor {
   }
 
  private:
+  // Only for the unnamed portal. The message can be malformed.
+  void prefetch_bound_statement(const protocol::Message& message) {
+    if (message.type == FrontendType::kBind && message.body.starts_with('\0')) {
+      statements_.prefetch_statement(message.body.substr(1, message.body.find('\0', 1) - 1));
+    }
+  }
+
   // Waits for the next message. Returns false if it belongs on another node.
   bool admit_transaction() {
     SessionStatus& status = session_.get_status();

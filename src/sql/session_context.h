@@ -93,7 +93,13 @@ class SessionContext {
   // Throws if the client relies on current publications, and this node's may be outdated.
   virtual void check_publications_are_current() const {}
 
-  SequenceValues& get_sequence_values() { return sequence_values_; }
+  const SequenceValues& get_sequence_values() const { return sequence_values_; }
+  SequenceValues& modify_sequence_values() {
+    ++sequence_version_;
+    return sequence_values_;
+  }
+  // Starts at 1, and rises with each call of modify_sequence_values.
+  uint64_t get_sequence_version() const { return sequence_version_; }
   // Whoever ends the transaction runs and clears these.
   DeferredChecks& get_deferred_checks() { return deferred_checks_; }
   // A query's cursor is listed here while it exists.
@@ -101,6 +107,7 @@ class SessionContext {
 
  private:
   SequenceValues sequence_values_;
+  uint64_t sequence_version_ = 1;
   DeferredChecks deferred_checks_;
   std::vector<const TableReader*> table_readers_;
   Oid acting_owner_oid_ = kInvalidOid;

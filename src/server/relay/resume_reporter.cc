@@ -46,17 +46,17 @@ gateway::LinkStream& ResumeReporter::get_stream() {
 }
 
 void ResumeReporter::report_sequence_changes() {
-  session_.get_connection().set_flush_callback(
-      [this, reported_values = export_sequences(session_)]() mutable {
-        if (std::string values = export_sequences(session_); values != reported_values) {
-          reported_values = std::move(values);
-          std::string message;
-          protocol::MessageWriter(message, protocol::BackendType::kSequenceValues)
-              .write_bytes(reported_values);
-          // The buffer starts with a whole message, because no statement runs during a flush.
-          session_.get_connection().get_output().insert(0, message);
-        }
-      });
+  flushed_sequence_version_ = session_.get_sequence_version();
+  session_.get_connection().set_flush_callback([this] {
+    if (const uint64_t version = session_.get_sequence_version();
+        std::exchange(flushed_sequence_version_, version) != version) {
+      std::string message;
+      protocol::MessageWriter(message, protocol::BackendType::kSequenceValues)
+          .write_bytes(export_sequences(session_));
+      // The buffer starts with a whole message, because no statement runs during a flush.
+      session_.get_connection().get_output().insert(0, message);
+    }
+  });
 }
 
 std::string ResumeReporter::issue_token() {
@@ -93,30 +93,12 @@ void ResumeReporter::confirm_resumption() {
   point_flush_count_ = session_.get_connection().get_flush_count();
 }
 
-gateway::SessionState ResumeReporter::list_changed_variables(bool is_committing) {
-  // A version that was reported inside a transaction omitted that transaction's changes.
-  const Settings& settings = session_.get_settings();
-  gateway::SessionState state =
-      export_variables(session_,
-                       settings.get_version() != settings_version_ ||
-                           (is_committing && settings.has_uncommitted_changes()),
-                       is_committing);
-  std::erase_if(state, [&](const auto& entry) { return variables_[entry.first] == entry.second; });
-  return state;
-}
-
 gateway::ResumePoint ResumeReporter::make_resume_point() {
-  gateway::ResumePoint point{
-      .input_offset = session_.get_connection().get_input_offset(),
-      .lsn = session_.get_node().get_database().get_applied_watermark().get_lsn(),
-      .transaction_state = get_transaction_state(session_.get_transaction_block()),
-      .is_pinned = !session_.can_move(),
-      .state = list_changed_variables(/*is_committing=*/false)};
-  for (const auto& [key, value] : point.state) {
-    variables_[key] = value;
-  }
-  settings_version_ = session_.get_settings().get_version();
-  return point;
+  return {.input_offset = session_.get_connection().get_input_offset(),
+          .lsn = session_.get_node().get_database().get_applied_watermark().get_lsn(),
+          .transaction_state = get_transaction_state(session_.get_transaction_block()),
+          .is_pinned = !session_.can_move(),
+          .state = variables_.take_changes()};
 }
 
 void ResumeReporter::write_point(gateway::ResumePoint& point) {
@@ -197,7 +179,7 @@ std::string ResumeReporter::make_commit_tag() {
       connection.get_output().size() <= kMaxLoggedResponseSize + statement_types_size_ &&
       session_.can_move()) {
     tag.response = {point_offset_, connection.get_output(), commit_ends_request_,
-                    list_changed_variables(/*is_committing=*/true)};
+                    variables_.list_changes(/*is_committing=*/true)};
     if (!command_tag_.empty()) {
       protocol::write_command_complete(tag.response->output, command_tag_);
     }

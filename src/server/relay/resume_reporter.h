@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/messages.h"
+#include "server/relay/session_state.h"
 #include "server/relay/token_authority.h"
 #include "server/session/session_relay.h"
 #include "server/settings/setting_definitions.h"
@@ -63,7 +64,6 @@ class ResumeReporter final : public SessionRelay {
   void wait_for_relay();
   void write_token();
   void write_point(gateway::ResumePoint& point);
-  gateway::SessionState list_changed_variables(bool is_committing);
 
   Session& session_;
   TokenAuthority::Attachment& attachment_;
@@ -71,12 +71,12 @@ class ResumeReporter final : public SessionRelay {
   bool has_revoked_earlier_tokens_ = true;
   const std::shared_ptr<CommitOffsets> commit_offsets_ = std::make_shared<CommitOffsets>();
   bool has_logged_response_ = false;  // In the last commit tag.
+  uint64_t flushed_sequence_version_ = 0;
 
   // These describe the last resume point.
   uint64_t point_offset_ = 0;
   uint64_t point_flush_count_ = 0;  // Includes the flush that sent the point.
-  uint64_t settings_version_ = 0;
-  gateway::SessionState variables_;
+  VariableExporter variables_{session_};
   size_t statement_types_size_ = 0;  // Of the output since then, which the client does not get.
   bool has_announced_side_effect_ = false;
 

@@ -51,21 +51,39 @@ void import_sequences(Session& session, std::string_view bytes) {
     const auto oid = static_cast<Oid>(reader.read_varint());
     values.current_values[oid] = static_cast<int64_t>(reader.read_varint());
   }
-  session.get_sequence_values() = std::move(values);
+  session.modify_sequence_values() = std::move(values);
 }
 
-gateway::SessionState export_variables(Session& session, bool includes_settings,
-                                       bool is_committing) {
+gateway::SessionState VariableExporter::list_changes(bool is_committing) const {
   gateway::SessionState state;
-  if (includes_settings) {
-    state[{kSettingsKey}] = session.get_settings().export_values(is_committing);
+  // A version that was reported inside a transaction omitted that transaction's changes.
+  if (const Settings& settings = session_.get_settings();
+      settings.get_version() != settings_version_ ||
+      (is_committing && settings.has_uncommitted_changes())) [[unlikely]] {
+    if (std::string values = settings.export_values(is_committing); values != settings_) {
+      state[{kSettingsKey}] = std::move(values);
+    }
   }
-  state[{kSequencesKey}] = export_sequences(session);
+  if (session_.get_sequence_version() != sequence_version_) {
+    state[{kSequencesKey}] = export_sequences(session_);
+  }
+  return state;
+}
+
+gateway::SessionState VariableExporter::take_changes() {
+  gateway::SessionState state = list_changes(/*is_committing=*/false);
+  if (const auto settings = state.find({kSettingsKey}); settings != state.end()) {
+    settings_ = settings->second;
+  }
+  settings_version_ = session_.get_settings().get_version();
+  sequence_version_ = session_.get_sequence_version();
   // The modes outlast their block, so that the next block with the same modes sends nothing.
-  if (const TransactionBlock& block = session.get_transaction_block();
-      block.is_explicit() && !is_committing) {
-    const std::optional<TransactionModes> modes = block.find_chained_modes();
-    state[{kModesKey}] = modes ? encode_modes(*modes) : std::string(kUnknownModes);
+  if (const TransactionBlock& block = session_.get_transaction_block(); block.is_explicit()) {
+    if (std::optional<TransactionModes> modes = block.find_chained_modes();
+        !std::exchange(has_exported_modes_, true) || modes != modes_) [[unlikely]] {
+      state[{kModesKey}] = modes ? encode_modes(*modes) : std::string(kUnknownModes);
+      modes_ = std::move(modes);
+    }
   }
   return state;
 }

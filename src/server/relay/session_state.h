@@ -10,10 +10,27 @@ namespace walshift::server {
 
 class Session;
 
-// Returns the values of currval, the modes of an open block, and optionally the settings. If
-// `is_committing`, those include the open transaction's changes.
-gateway::SessionState export_variables(Session& session, bool includes_settings,
-                                       bool is_committing);
+// Exports the settings, the values of currval and the modes of an open block when they change. It
+// runs for each response, so it compares versions before it encodes anything.
+class VariableExporter {
+ public:
+  explicit VariableExporter(Session& session) : session_(session) {}
+
+  // Returns what has changed since the last call, or everything on the first.
+  gateway::SessionState take_changes();
+
+  // Like take_changes, without the modes, and without affecting later calls. If `is_committing`,
+  // the settings include the open transaction's changes.
+  gateway::SessionState list_changes(bool is_committing) const;
+
+ private:
+  Session& session_;
+  uint64_t settings_version_ = 0;
+  uint64_t sequence_version_ = 0;
+  bool has_exported_modes_ = false;
+  std::optional<TransactionModes> modes_;
+  std::string settings_;
+};
 
 // The values of currval alone.
 std::string export_sequences(Session& session);

@@ -72,6 +72,10 @@ PreparedStatement::PreparedStatement(Session& session, sql::Statement statement,
     prepare_plan(session, statement, parameter_oids, literal_settings);
     return;
   }
+  is_transaction_control_ = root_->has_type("TransactionStmt");
+  is_unchained_commit_ = is_transaction_control_ &&
+                         (*root_)["kind"].get_string() == "TRANS_STMT_COMMIT" &&
+                         !(*root_)["chain"].get_boolean();
   utility_size_ = statement.text.size() + sql::measure_tree_size(*root_);
   utility_statement_ = std::move(statement);
   utility_parameter_types_.assign(parameter_oids.begin(), parameter_oids.end());
@@ -175,22 +179,13 @@ PreparedStatementPtr PreparedStatement::make_description() const {
 }
 
 bool PreparedStatement::needs_own_transaction() const {
-  if (plan_ && !plan_->is_ddl()) {
+  if (is_frequent_kind()) {
     return false;
   }
   const sql::Node& root = *root_;
   return root["concurrent"].get_boolean() || root["is_vacuumcmd"].get_boolean() ||
          root.has_type("AlterSystemStmt") ||
          (root.has_type("DiscardStmt") && root["target"].get_string() == "DISCARD_ALL");
-}
-
-bool PreparedStatement::is_transaction_control() const {
-  return utility_ != nullptr && root_->has_type("TransactionStmt");
-}
-
-bool PreparedStatement::is_unchained_commit() const {
-  return is_transaction_control() && (*root_)["kind"].get_string() == "TRANS_STMT_COMMIT" &&
-         !(*root_)["chain"].get_boolean();
 }
 
 int64_t PreparedStatement::get_query_id() {
@@ -208,6 +203,9 @@ std::string_view PreparedStatement::get_original_text() const {
 }
 
 std::string_view PreparedStatement::get_public_text() const {
+  if (is_frequent_kind()) [[likely]] {
+    return !text_prefix_.empty() ? text_prefix_ : get_text();
+  }
   if (!is_empty() && root_->has_type("CreateRoleStmt")) {
     return "CREATE ROLE <redacted>";
   }
@@ -271,13 +269,14 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
   }
   session.get_transaction();
   // The tag of a commit in the same request would not cover a change of the prepared statements.
-  if (session.get_relay() != nullptr &&
+  if (session.get_relay() != nullptr && !is_frequent_kind() &&
       (needs_own_transaction() || (utility_ != nullptr && (root_->has_type("PrepareStmt") ||
                                                            root_->has_type("DeallocateStmt"))))) {
     session.announce_side_effect();
   }
   if (plan_) {
-    if (root_->has_type("LockStmt") && !session.get_transaction_block().is_in_block()) {
+    if (plan_->is_ddl() && root_->has_type("LockStmt") &&
+        !session.get_transaction_block().is_in_block()) {
       throw make_no_block_error("LOCK TABLE");
     }
     wait_for_current_state(session);
@@ -308,7 +307,7 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
     };
     return session.get_engine().open_cursor(plan_, std::move(parameters), session, is_described);
   }
-  if (reads_catalog(*root_, session)) {
+  if (!is_transaction_control_ && reads_catalog(*root_, session)) {
     refresh_catalog(session);
   }
   if (utility_->describe != nullptr) {

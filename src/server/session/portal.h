@@ -58,8 +58,8 @@ class PreparedStatement {
   bool is_select() const { return is_select_; }
   // True if PostgreSQL refuses the statement inside a transaction block. Not for an empty query.
   bool needs_own_transaction() const;
-  bool is_transaction_control() const;
-  bool is_unchained_commit() const;
+  bool is_transaction_control() const { return is_transaction_control_; }
+  bool is_unchained_commit() const { return is_unchained_commit_; }
   std::string_view get_text() const {
     return (plan_ ? plan_->get_statement() : utility_statement_).text;
   }
@@ -112,12 +112,16 @@ class PreparedStatement {
                     std::span<const Oid> parameter_oids,
                     const sql::LiteralSettings& literal_settings);
   void refresh_plan_properties();
+  // DML and transaction control skip the tests for other kinds, which read the parse tree.
+  bool is_frequent_kind() const { return plan_ ? !plan_->is_ddl() : is_transaction_control_; }
   bool is_prepared_by_current_statement(const Session& session) const;
 
   std::string name_;
   std::string text_prefix_;          // Replaces the text of plan_ or utility_statement_.
   const sql::Node* root_ = nullptr;  // Owned by plan_ or utility_statement_.
   bool is_select_ = false;
+  bool is_transaction_control_ = false;
+  bool is_unchained_commit_ = false;
   WallTime preparation_time_ = 0;  // The start of the statement that made plan_.
   sql::PlanPtr plan_;
   std::unique_ptr<TemplateSource> template_source_;

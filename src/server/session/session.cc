@@ -418,6 +418,7 @@ void Session::apply_settings() {
 }
 
 void Session::copy_statement_settings() {
+  static const Setting deferrable_setting = resolve_setting("transaction_deferrable");
   statement_settings_version_ = settings_.get_version();
   statement_settings_ = {
       .statement_timeout = settings_.get_duration(Setting::kStatementTimeout),
@@ -426,7 +427,8 @@ void Session::copy_statement_settings() {
           settings_.get_duration(Setting::kIdleInTransactionSessionTimeout),
       .default_isolation_level =
           parse_isolation_level(settings_.get_text(Setting::kDefaultTransactionIsolation)),
-      .is_read_only_by_default = settings_.get_number(Setting::kDefaultTransactionReadOnly) != 0};
+      .is_read_only_by_default = settings_.get_number(Setting::kDefaultTransactionReadOnly) != 0,
+      .is_deferrable = settings_.get_number(deferrable_setting) != 0};
 }
 
 void Session::prefetch_state() {

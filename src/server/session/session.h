@@ -68,6 +68,7 @@ struct StatementSettings {
   Duration idle_in_transaction_timeout{};
   transaction::IsolationLevel default_isolation_level{};
   bool is_read_only_by_default = false;
+  bool is_deferrable = false;
 };
 
 // The state of one authenticated connection. Only its own task uses it.

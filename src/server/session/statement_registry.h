@@ -91,6 +91,9 @@ class StatementRegistry {
   // fails when the client next uses it.
   void release_request_memory();
 
+  void prefetch_statement(std::string_view name) {
+    prefetch_object(get_recent_statement(name).get());
+  }
   // Prefetches what the next Bind message destroys.
   void prefetch_state() const { prefetch_object(unnamed_portal_.portal.get()); }
 

@@ -40,13 +40,11 @@ std::optional<TransactionModes> TransactionBlock::find_chained_modes() const {
   if (is_lost_) {
     return lost_modes_;
   }
-  static const Setting deferrable_setting = resolve_setting("transaction_deferrable");
   // READ ONLY does not outlast the savepoint under which it was set.
-  return TransactionModes{has_savepoints()
-                              ? savepoints_.front().is_read_only || get_options().term == 0
-                              : is_read_only(),
-                          session_.get_settings().get_number(deferrable_setting) != 0,
-                          std::string(get_isolation_level())};
+  return TransactionModes{
+      has_savepoints() ? savepoints_.front().is_read_only || get_options().term == 0
+                       : is_read_only(),
+      session_.get_statement_settings().is_deferrable, std::string(get_isolation_level())};
 }
 
 void TransactionBlock::check_not_failed() const {

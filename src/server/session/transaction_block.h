@@ -20,6 +20,8 @@ struct TransactionModes {
   bool is_read_only = false;
   bool is_deferrable = false;
   std::string isolation_level;
+
+  bool operator==(const TransactionModes&) const = default;
 };
 
 // The transaction state of a session: BEGIN, COMMIT, savepoints, and the implicit transaction

@@ -33,7 +33,7 @@ CursorPtr execute_discard(Session& session, const NodePtr& statement) {
     session.assign_setting("role", std::nullopt, /*is_local=*/false);
   }
   if (command == "DISCARD ALL" || command == "DISCARD SEQUENCES") {
-    session.get_sequence_values() = {};
+    session.modify_sequence_values() = {};
   }
   return make_result(std::move(command));
 }

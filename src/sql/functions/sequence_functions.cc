@@ -38,7 +38,7 @@ class SequenceArgument {
 Value advance_sequence(const FunctionCall& call) {
   const SequenceArgument sequence(call);
   const int64_t value = call.session.get_transaction().get_sequences().advance_sequence(*sequence);
-  SequenceValues& values = call.session.get_sequence_values();
+  SequenceValues& values = call.session.modify_sequence_values();
   values.current_values[sequence->oid] = value;
   values.last_advanced_oid = sequence->oid;
   return Value::from_integer(value);
@@ -49,7 +49,7 @@ Value set_sequence(const FunctionCall& call) {
   call.session.get_transaction().get_sequences().set_sequence(*sequence, call[1].get_integer(),
                                                               call[2].get_bool());
   if (call[2].get_bool()) {
-    call.session.get_sequence_values().current_values[sequence->oid] = call[1].get_integer();
+    call.session.modify_sequence_values().current_values[sequence->oid] = call[1].get_integer();
   }
   return call[1];
 }
