@@ -44,7 +44,7 @@ def parse_options():
         choices=FAULT_NAMES + EXPLICIT_FAULT_NAMES + ZONE_FAULT_NAMES,
         metavar="KIND:TARGET", help="inject this fault instead of random ones (repeatable)")
     random.add_argument("--zones", action="store_true",
-                        help="put the nodes in three zones, and add faults of a whole zone")
+                        help="put the nodes in three zones, and add zone faults and gray failures")
     soak_command = add_local_command("soak", soak.run_soak)
     soak_command.set_defaults(extended=True)
     add_count_option(soak_command, "--seconds", 7200, "the time after which no round begins", 0)

@@ -9,7 +9,8 @@ from harness.server import format_lsn
 from tests.fault.datasets.checker import check_datasets
 from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, DatasetChange, Drop,
                                  Fault, FinalState, IndexBuild, LeadershipChange, LevelCheck,
-                                 Listing, RacingInsert, Read, Stream, Transfer, Violation)
+                                 Listing, RacingInsert, Read, Stream, Transfer, Violation,
+                                 ZoneConfinement)
 from tests.fault.member_lists import check_member_lists
 
 # Faults that part no node from another.
@@ -33,8 +34,8 @@ def find_violations(history):
         checker.check_snapshots(), checker.check_primary_reads(), checker.check_deliveries(),
         checker.check_streams(), checker.check_slot_contents(), checker.check_stream_errors(),
         checker.check_listings(), checker.check_levels(), checker.check_sqlstates(),
-        checker.check_polls(), checker.check_undone_creations(), check_datasets(history),
-        check_member_lists(history)))
+        checker.check_polls(), checker.check_undone_creations(), checker.check_zones(),
+        check_datasets(history), check_member_lists(history)))
 
 
 def count_operations(history):
@@ -96,6 +97,13 @@ class Checker:
             if (account.version, account.balance) != (versions[account.id], balances[account.id]):
                 yield Violation("no lost update", f"the final state has {account}; expected version"
                                 f" {versions[account.id]} and balance {balances[account.id]}")
+
+    def check_zones(self):
+        for confinement, transfer in itertools.product(self.history.select(ZoneConfinement),
+                                                       self.history.select(Transfer, SUCCESS)):
+            if (confinement.start_time < transfer.commit_time
+                    and transfer.end_time < confinement.end_time):
+                yield Violation("I10", f"{transfer} was stored only in zone {confinement.zone}")
 
     def check_row_versions(self):
         contents, versions = {}, {}

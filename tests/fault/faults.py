@@ -16,9 +16,11 @@ import time
 import psycopg
 
 from harness.checker import Violation
+from harness.gateway import get_client_address
 from harness.program import print_progress
 from harness.system import pause_process, wait_until
 from tests.fault import membership, network
+from tests.fault.history import ZoneConfinement
 from tests.fault.table_clients import compute_digests, format_padding_update
 from tests.fault.testbed import MIB, ZONES, kill_nodes, wait_for_roles
 
@@ -198,26 +200,56 @@ def wipe_directory(trial, targets):
         yield
 
 
+def wait_for_commit(trial, absent_nodes):
+    start_time = time.monotonic()
+    trial.wait_until(lambda: trial.workload.has_progressed("commit", start_time),
+                     f"a commit without {absent_nodes}", trial.recovery_timeout)
+
+
 @contextlib.contextmanager
 def destroy_zone(trial, targets):
     """Isolates the targets, which clients still reach, and then loses their machines and disks.
 
     The other nodes must commit both before and after that.
     """
-    def wait_for_commit():
-        start_time = time.monotonic()
-        trial.wait_until(lambda: trial.workload.has_progressed("commit", start_time),
-                         f"a commit without {targets}", trial.recovery_timeout)
-
     with partition_nodes(trial, targets):
-        wait_for_commit()
+        wait_for_commit(trial, targets)
         kill_nodes(targets)
     with kill_processes(trial, targets):
         for node in targets:
             node.remove_witness()
             shutil.rmtree(node.directory)
-        wait_for_commit()
+        wait_for_commit(trial, targets)
         yield
+
+
+@contextlib.contextmanager
+def confine_to_zone(trial, targets, inject):
+    """Lets only the zone of `targets` store WAL. The checker then allows no commit."""
+    with inject(trial, [node for node in trial.nodes if node not in targets]):
+        start_time = time.monotonic()
+        yield
+        trial.workload.history.append(ZoneConfinement(zone=targets[0].zone, start_time=start_time,
+                                                      end_time=time.monotonic()))
+
+
+@contextlib.contextmanager
+def kill_after_demotion(trial, targets):
+    """Kills the primary once an absent node is demoted. The survivors are in two zones."""
+    [primary] = targets
+    absent_node = trial.random.choice([
+        node for node in trial.nodes if node is not primary
+        and len({other.zone for other in trial.nodes if other not in (node, primary)}) == 2])
+    with choose_outage(trial, [absent_node]):
+        trial.wait_until(lambda: any(member["state"] == "demoted" for member
+                                     in primary.get_status().get("members", [])), "the demotion")
+        with kill_processes(trial, targets):
+            wait_for_commit(trial, [primary, absent_node])
+            yield
+
+
+def cut_clients(trial, targets):
+    return network.drop_replies(targets[0], get_client_address(targets[0]).split(":")[1])
 
 
 def copy_directory(trial, node):
@@ -467,6 +499,11 @@ FAULTS = {
     "abandoned_slot": (abandon_slot, ["primary", "cascading"]),
     "wipe": (wipe_directory, ROLES),
     "zone_loss": (destroy_zone, []),
+    "only_zone_runs": (bind(confine_to_zone, inject=pause_processes), []),
+    "only_zone_syncs": (bind(confine_to_zone, inject=bind(
+        set_process_fault, name="sync_delay_ms", values=[10**9])), []),
+    "kill_after_demotion": (kill_after_demotion, []),
+    "cut_clients": (cut_clients, []),
     "rollback": (roll_back_directory, ROLES),
     "flip_wal": (bind(flip_bits, patterns=["wal/*.wal"]), ROLES),
     "flip_store": (bind(flip_bits, patterns=["store/*.sst", "store/MANIFEST-*"]), ROLES),
@@ -492,10 +529,15 @@ EXPLICIT_FAULT_NAMES = [f"{kind}:{role}" for role in ROLES
                         for kind in ("hung_disk", "flip_store_and_outage", *IMPAIRING_KINDS)]
 ZONE_FAULT_NAMES = [f"{kind}:zone_{zone}" for zone in sorted(set(ZONES))
                     for kind in ("kill", "pause", "partition", "outgoing_partition",
-                                 "incoming_partition", "loss", "delay", "zone_loss")]
+                                 "incoming_partition", "loss", "delay", "zone_loss",
+                                 "only_zone_runs", "only_zone_syncs")]
+ZONE_FAULT_NAMES += ["kill_after_demotion:primary", *(
+    f"{kind}:{role}" for role in ROLES[:2]
+    for kind in (*IMPAIRING_KINDS, "hung_disk", "cut_clients"))]
 DISK_REPLACING_KINDS = {"interrupted_reseed", "wipe", "rollback", "flip_wal", "flip_store",
                         "flip_metadata", "rejoin", "rollback_quorum", "missing_file", "zone_loss",
                         "flip_wal_and_outage", "flip_store_and_outage", "missing_file_and_outage"}
-RESTARTING_KINDS = {"kill", "stop", "interrupted_election", "failed_sync", *DISK_REPLACING_KINDS,
+RESTARTING_KINDS = {"kill", "stop", "interrupted_election", "failed_sync", "kill_after_demotion",
+                    *DISK_REPLACING_KINDS,
                     *(kind for kind in FAULTS if kind.startswith("full_disk_"))}
 DISK_FILLING_KINDS = {"full_disk", "abandoned_slot"}

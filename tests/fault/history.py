@@ -236,6 +236,13 @@ class LeadershipChange(Operation):
     """A node may have lost its primary. On a loaded machine, that needs no injected fault."""
 
 
+@dataclass(kw_only=True)
+class ZoneConfinement(Operation):
+    """No node outside `zone` could sync its disk."""
+
+    zone: str
+
+
 OPERATION_TYPES = {each.__name__: each for each in Operation.__subclasses__()}
 
 

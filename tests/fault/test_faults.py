@@ -61,6 +61,12 @@ def test_each_zone_can_be_isolated_and_destroyed(walshift_binary):
     run_scenario(walshift_binary, "zone-loss", "--count=1", "--warmup=1", "--max-write-gap=0")
 
 
+def test_one_zone_commits_nothing_and_a_second_fault_is_survived(walshift_binary):
+    names = "only_zone_syncs:zone_a only_zone_runs:zone_a kill_after_demotion:primary"
+    run_scenario(walshift_binary, "random", "--zones", "--max-seconds=3",
+                 *(f"--fault={name}" for name in names.split()))
+
+
 @pytest.mark.parametrize("kind", IMPAIRING_KINDS)
 def test_impaired_primary_is_replaced_once(walshift_binary, kind):
     run_scenario(walshift_binary, "impaired-primary", f"--kind={kind}", "--warmup=1",

@@ -8,7 +8,8 @@ import pytest
 from tests.fault.checker import find_violations
 from tests.fault.history import (ACCOUNT_COUNT, ERROR, UNKNOWN, Account, Creation, Drop, Fault,
                                  FinalState, History, HistoryWriter, IndexBuild, LeadershipChange,
-                                 LevelCheck, Listing, Read, Stream, Transfer, load_history)
+                                 LevelCheck, Listing, Read, Stream, Transfer, ZoneConfinement,
+                                 load_history)
 
 IDS = [1, 2, 3, 4]
 INVALIDATION = {"outcome": ERROR, "sqlstate": "55000", "message": "the slot was invalidated"}
@@ -166,6 +167,7 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
     ("P4", "undone", build_undone_creation([0])),
     ("P4", "two checkpoints", [Creation(slot="search", start_time=50, end_time=50, **CANCELLATION),
                                LevelCheck(end_time=52, checkpoint_count=3, level="replica")]),
+    ("I10", "only in zone a", [ZoneConfinement(zone="a", start_time=20.5, end_time=23)]),
 ])
 def test_violation_is_detected(guarantee, description, operations):
     violations = find_violations(build_history(*operations))
@@ -183,6 +185,7 @@ def test_violation_is_detected(guarantee, description, operations):
     [Creation(slot="search", is_local=True, outcome=ERROR, sqlstate="55000")],
     [Creation(slot="search", start_time=50, end_time=51, **CANCELLATION),
      LevelCheck(end_time=52, checkpoint_count=3, level="replica")],
+    [ZoneConfinement(zone="a", start_time=21.5, end_time=31.5)],
     build_index_builds(51),
     build_undone_creation([1]),
 ])
