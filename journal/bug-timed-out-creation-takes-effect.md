@@ -12,10 +12,28 @@ acquired the slot meanwhile, because that consumer has seen the creation succeed
 Test: `test_creation_with_an_unknown_outcome_is_undone_unless_used` in
 `tests/integration/test_late_slot_commands.py`.
 
-What remains: if the node restarts before its drop is logged, the slot stays. No further phase can close that
-gap, because the last record of any protocol can commit while its acknowledgement is lost. The client has then
-had 08007 or a closed connection, as after a crash of PostgreSQL. Cost: cluster version 3.
+That left three cases: the node restarts before its drop is logged; a gateway loses its link; a gateway gives up on a
+paused primary, which an independent tester of histories (a model) saw six times.
 
-An independent tester of histories (a model) also saw six slots remain after a gateway's 08007 during a pause of
-the primary, without a restart. `test_creation_whose_gateway_has_lost_its_link_leaves_no_slot` shows that with a
-cut link, and `test_unacknowledged_creation_leaves_no_slot_after_a_restart` the restart.
+| Option | Result |
+|---|---|
+| A third record that confirms the slot after the client has the result, and a drop of unconfirmed slots | Rejected on paper. A kill right after a successful creation would lose the slot, which is worse than keeping one. |
+| A third record before the result | It moves the gap: the last record of any protocol can commit unacknowledged. |
+| Whoever knows that no result was sent undoes the creation | Chosen. |
+
+The node creates an empty marker file before the persist command, and removes it just before the result. Startup undoes
+the marked creations. A field in `local_slots` would have needed two atomic rewrites, and would fail on a full disk.
+The node also gives its relay a signed rollback request, which the relay sends to the current primary if it ends the
+session before it has passed on a row. The node cannot decide that itself, because a link can fail after the delivery.
+Cost: two directory syncs, and behind a relay one round trip.
+
+What remains is a kill between the marker's removal and the write to the socket, and a node that never returns.
+
+Tests: `tests/integration/test_slot_lifetimes.py`.
+
+## Temporary slots
+
+The revocation after 1 s of silence also dropped a paused node's temporary slots, and their sessions continued without
+them. One longer timeout would keep a killed node's slot, and its name, for as long. So the primary distinguishes a
+connection that its peer closed from one that timed out. In the second case the first revocation keeps temporary
+slots, and another follows after 25 s. A node that applies the loss of such a slot ends its session.

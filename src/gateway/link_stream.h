@@ -32,6 +32,7 @@ class LinkStream final : public runtime::Transport {
   ~LinkStream() override;
 
   void bind_to_current_task();
+  FormatVersion get_version() const { return link_->get_version(); }
 
   // Appends all input that has arrived to `input`, and returns the events that follow it.
   Events take_input(std::string& input);

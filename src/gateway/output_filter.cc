@@ -18,7 +18,7 @@ constexpr size_t kMaxParseResponseSize = size_t{2} << 20;
 bool is_for_relay(protocol::BackendType type) {
   return type == kResumePoint || type == kResumeToken || type == kResumeRetry ||
          type == kSideEffect || type == kSequenceValues || type == kMissingSlot ||
-         type == kStatementTypes;
+         type == kStatementTypes || type == kSlotCreation;
 }
 
 // Each message of an extended query has one such response.
@@ -52,6 +52,9 @@ void OutputFilter::discard_input() {
 OutputFilter::Progress OutputFilter::record_message(protocol::BackendType type,
                                                     std::string_view body) {
   completed_work_.completion_count += is_completion(type) ? 1 : 0;
+  if (type == kDataRow || type == kCommandComplete || type == kCopyData) {
+    rollback_requests_.clear();
+  }
   if (type != kCommandComplete) {
     return is_partial_result(type) ? Progress::kPartialResult : Progress::kIrrevocable;
   }
@@ -103,6 +106,9 @@ void OutputFilter::filter_input(std::string& output, Handler handle_message) {
     }
     if (type == kResumePoint) {
       reset_progress();
+      rollback_requests_.clear();
+    } else if (type == kSlotCreation) {
+      rollback_requests_.push_back({std::string(body)});
     } else if (type == kSequenceValues) {
       completed_work_.sequence_values = body;
     } else if (type == kSideEffect) {

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "gateway/messages.h"
+#include "protocol/handshake.h"
 #include "protocol/message.h"
 
 namespace walshift::gateway {
@@ -33,6 +34,10 @@ class OutputFilter {
   Progress get_progress() const { return is_inside_message() ? Progress::kIrrevocable : progress_; }
   bool is_inside_message() const { return remaining_size_ > 0; }
   const CompletedWork& get_completed_work() const { return completed_work_; }
+  // Returns what undoes the slot creations for which the client has no result yet.
+  std::vector<protocol::RollbackRequest> take_rollback_requests() {
+    return std::exchange(rollback_requests_, {});
+  }
 
   // Forgets what a node has sent beyond the client's output.
   void discard_input();
@@ -45,6 +50,7 @@ class OutputFilter {
   size_t remaining_size_ = 0;  // The missing part of the client's current message.
   Progress progress_ = Progress::kNothing;
   CompletedWork completed_work_;
+  std::vector<protocol::RollbackRequest> rollback_requests_;
 };
 
 }  // namespace walshift::gateway

@@ -1,6 +1,7 @@
 #include "gateway/relay.h"
 
 #include "common/crypto.h"
+#include "common/log.h"
 
 namespace walshift::gateway {
 namespace {
@@ -483,7 +484,23 @@ void Relay::end_session(Error error) {
   throw std::move(error);
 }
 
+// Before the error, so that a client that retries finds the name free.
+void Relay::undo_slot_creations() {
+  const TimePoint deadline = make_deadline(context_.primary_timeout);
+  for (const protocol::RollbackRequest& request : filter_.take_rollback_requests()) {
+    stream_ = nullptr;  // The creating session sees that, and may undo it first.
+    try {
+      if (!context_.router.send_rollback_request(request, deadline)) {
+        log_warning("no primary has undone a failed slot creation; see pg_replication_slots");
+      }
+    } catch (const Error& interruption) {
+      log_warning("cannot undo a failed slot creation: {}", interruption.what());
+    }
+  }
+}
+
 void Relay::throw_final_error(Error error) {
+  undo_slot_creations();
   if (filter_.is_inside_message()) {
     client_.get_transport().shut_down();  // The client would read the error as part of a value.
   }

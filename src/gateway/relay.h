@@ -102,6 +102,7 @@ class Relay {
   void send_probe();
   void receive_progress();
   void send_input();
+  void undo_slot_creations();
   void wait_and_read_client(TimePoint deadline);
   [[noreturn]] void end_session(Error error);
 

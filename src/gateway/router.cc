@@ -294,6 +294,33 @@ void Router::send_cancel_request(const protocol::CancelRequest& request) const {
       make_deadline(2 * Link::kSilenceTimeout));
 }
 
+bool Router::send_rollback_request(const protocol::RollbackRequest& request,
+                                   TimePoint deadline) const {
+  constexpr Duration kRetryInterval = 20ms;
+  std::string packet;
+  write_request(packet, request);
+  for (; get_monotonic_time() < deadline; runtime::sleep_for(kRetryInterval)) {
+    const std::shared_ptr<Route> route = find_primary();
+    if (!route) {
+      continue;
+    }
+    if (route->link->get_version() < kFormatVersion4) {
+      return false;
+    }
+    const std::shared_ptr<LinkStream> stream = route->link->open_stream();
+    stream->try_write(packet);
+    runtime::Task::get_current().wait_until(
+        [&] { return stream->is_closed_by_peer() || route->superseded_time.load() != kNoDeadline; },
+        deadline);
+    std::string reply;
+    stream->take_input(reply);
+    if (reply.starts_with(static_cast<char>(protocol::BackendType::kCloseComplete))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 void Router::add_session() {
   if (session_count_++ == 0) {
     request_statuses();

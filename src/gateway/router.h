@@ -71,6 +71,9 @@ class Router {
   // those that have sessions of this router have handled it, or their links have failed.
   void send_cancel_request(const protocol::CancelRequest& request) const;
 
+  // Repeats `request` until a primary has confirmed it. Returns false at `deadline`.
+  bool send_rollback_request(const protocol::RollbackRequest& request, TimePoint deadline) const;
+
   // While the count is above 0, the links send kRetentionRequest.
   void add_session();
   void remove_session() { --session_count_; }

@@ -53,6 +53,14 @@ void check_client_connection(const runtime::Transport& client) {
   }
 }
 
+slot::Command make_rollback_command(slot::SessionId session, const SlotCreationId& creation) {
+  return {.operation = Operation::kDrop,
+          .session = session,
+          .name = creation.name,
+          .confirmed_lsn = creation.create_record_lsn,
+          .is_rollback = true};
+}
+
 [[noreturn]] void redirect_consumer(std::string_view slot_name, bool is_replication,
                                     std::atomic<int64_t>& redirected_count) {
   if (is_replication) {
@@ -190,7 +198,8 @@ Scope SlotService::resolve_scope(SlotUser user, const std::string& name) const {
   return *user.chosen_scope;
 }
 
-slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation) {
+slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation,
+                                    const runtime::Transport& client) {
   slot::validate_slot_name(creation.name);
   const Scope scope =
       creation.source_name.empty() ? creation.scope : resolve_scope(user, creation.source_name);
@@ -200,7 +209,7 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation)
     temporary_slot_owners_.insert(user.process_id);
   }
   std::shared_ptr<PendingResult> pending;
-  bool is_persisting = false;
+  std::optional<SlotCreationId> persisting_id;  // Set once the creation can take effect.
   try {
     pending =
         submit_command(scope, {.operation = Operation::kCreate,
@@ -220,17 +229,29 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation)
     if (creation.before_persist) {
       creation.before_persist(pending->snapshot);
     }
+    const SlotCreationId id{creation.name, pending->result.slot.create_record_lsn};
+    // A temporary slot ends with its session, and a local slot's own file is its last step.
+    const bool needs_marker = scope == Scope::kCluster && !creation.is_temporary;
+    if (needs_marker && creation.announce_persist) {
+      creation.announce_persist(id);
+    }
+    check_client_connection(client);
     runtime::check_interrupts();
-    is_persisting = true;
-    slot::Result result = commit_command(
-        scope, {.operation = Operation::kPersist, .session = session, .name = creation.name});
-    is_persisting = false;
-    slot::Slot slot = slot::unwrap_result(std::move(result));
+    persisting_id = id;
+    if (needs_marker) {
+      runtime::run_blocking([&] { add_creation_marker(options_.directory, id); });
+    }
+    slot::Slot slot = slot::unwrap_result(commit_command(
+        scope, {.operation = Operation::kPersist, .session = session, .name = creation.name}));
     runtime::pause_at_injection_point("creation_after_persist");
+    check_client_connection(client);
+    if (needs_marker) {
+      runtime::run_blocking([&] { remove_creation_marker(options_.directory, id); });
+    }
     return slot;
   } catch (const std::exception&) {
-    if (is_persisting) {
-      roll_back_creation(session, pending->result.slot);
+    if (persisting_id) {
+      roll_back_creation(scope, session, *persisting_id);
     }
     // After a refusal, the release could only end this session's acquisition of an older slot.
     if (pending == nullptr || !pending->is_complete ||
@@ -242,14 +263,30 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation)
 }
 
 // The persist command can still take effect, and the node's next command follows it.
-void SlotService::roll_back_creation(slot::SessionId session, const slot::Slot& slot) {
-  if (slot.scope == Scope::kLocal || slot.create_record_lsn != kInvalidLsn) {
-    submit_command(slot.scope, {.operation = Operation::kDrop,
-                                .session = session,
-                                .name = slot.name,
-                                .confirmed_lsn = slot.create_record_lsn,
-                                .is_rollback = true});
+void SlotService::roll_back_creation(Scope scope, slot::SessionId session,
+                                     const SlotCreationId& creation) {
+  const LockGuard lock(mutex_);
+  state_machine_.submit_command(scope, make_rollback_command(session, creation),
+                                [this, creation](const slot::Result&)
+                                    REQUIRES(mutex_) { settled_creations_.push_back(creation); });
+  state_changed_.notify_all();
+}
+
+void SlotService::remove_settled_markers() {
+  UniqueLock lock(mutex_);
+  const std::vector<SlotCreationId> creations = std::exchange(settled_creations_, {});
+  lock.unlock();
+  for (const SlotCreationId& creation : creations) {
+    remove_creation_marker(options_.directory, creation);
   }
+}
+
+void SlotService::undo_creation(const SlotCreationId& creation) {
+  // The creating session can still run, and its persist command can follow the drop.
+  slot::Result result;
+  do {
+    result = execute_command(Scope::kCluster, make_rollback_command({}, creation));
+  } while (wait_for_release(result, /*is_unlimited=*/true));
 }
 
 void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if_active,

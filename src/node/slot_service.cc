@@ -19,6 +19,8 @@ constexpr Duration kCheckpointWaitTimeout = 5s;
 
 // How long a peer may be unreachable before its sessions lose their slots.
 constexpr Duration kRevocationTimeout = 1s;
+// The same for their temporary slots, if the peer is only silent. It may be paused.
+constexpr Duration kTemporarySlotTimeout = 25s;
 
 // After this time without a primary, the consumers of cluster slots must try another node.
 constexpr Duration kIsolationTimeout = 10s;
@@ -76,6 +78,9 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
 SlotService::~SlotService() = default;
 
 void SlotService::start() {
+  for (const SlotCreationId& creation : list_creation_markers(options_.directory)) {
+    roll_back_creation(slot::Scope::kCluster, {}, creation);
+  }
   maintenance_worker_.emplace("slots", [this] {
     while (true) {
       try {
@@ -128,11 +133,17 @@ void SlotService::apply_slot_record_unlocked(const wal::Record& record) {
   using slot::Operation;
   const slot::SlotSet& slots = state_machine_.get_slot_set(slot::Scope::kCluster);
   const size_t previous_slot_count = slots.get_slots().size();
+  const slot::Command command = slot::decode_command(record.payload);
+  const bool is_own_revocation = command.operation == Operation::kRevokeNode &&
+                                 command.session.node_id == options_.node_id &&
+                                 state_machine_.has_joined();
+  const slot::SlotSet::Map previous_slots =
+      is_own_revocation ? slots.get_slots() : slot::SlotSet::Map();
   state_machine_.apply_slot_record(record.payload, record.start_lsn, record.end_lsn);
+  end_owner_sessions_unlocked(previous_slots);
   if (slots.get_slots().size() < previous_slot_count) {
     remove_unused_counters_unlocked();
   }
-  const slot::Command command = slot::decode_command(record.payload);
   if (command.is_release_pending || command.operation == Operation::kTerminate) {
     release_announcement_time_ = get_monotonic_time();
   }
@@ -144,6 +155,16 @@ void SlotService::apply_slot_record_unlocked(const wal::Record& record) {
     const slot::Slot* slot = slots.find_slot(command.name);
     if (slot != nullptr && slot->get_active_session() == command.target) {
       options_.on_session_signal(command.target.process_id, command.operation);
+    }
+  }
+}
+
+// A session does not outlive a temporary slot that it has not dropped.
+void SlotService::end_owner_sessions_unlocked(const slot::SlotSet::Map& previous_slots) {
+  for (const auto& [name, slot] : previous_slots) {
+    if (slot.is_temporary && slot.state == slot::State::kReady &&
+        state_machine_.get_slot_set(slot::Scope::kCluster).find_slot(name) == nullptr) {
+      options_.on_session_signal(slot.owner.process_id, slot::Operation::kRevokeNode);
     }
   }
 }
@@ -259,6 +280,7 @@ void SlotService::run_maintenance() {
   if (space.available_size < space.reserve_size) {
     database_.get_value_reclaimer().request_compaction();
   }
+  remove_settled_markers();
   save_local_slots();
 }
 
@@ -344,9 +366,15 @@ slot::Limits SlotService::compute_limits(const DiskSpace& space) {
   for (const replication::PeerStatus& peer : status.peers) {
     if (!are_sessions_lost_unlocked(peer) || peer.id == options_.node_id) {
       unreachable_since_.erase(peer.id);
-    } else if (now - unreachable_since_.try_emplace(peer.id, now).first->second >=
-               kRevocationTimeout) {
-      limits.lost_node_ids.push_back(peer.id);
+      continue;
+    }
+    const Duration duration = now - unreachable_since_.try_emplace(peer.id, now).first->second;
+    const bool may_be_running =
+        !peer.has_closed_connection && duration < kTemporarySlotTimeout &&
+        (peer.incarnation == 0 ||
+         peer.incarnation == state_machine_.get_applied_incarnation(peer.id));
+    if (duration >= kRevocationTimeout) {
+      (may_be_running ? limits.silent_node_ids : limits.lost_node_ids).push_back(peer.id);
     }
   }
   return limits;

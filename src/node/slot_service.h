@@ -9,6 +9,7 @@
 
 #include "common/file.h"
 #include "common/mutex.h"
+#include "node/creation_markers.h"
 #include "node/disk_space.h"
 #include "node/local_slot_file.h"
 #include "node/slot_event_log.h"
@@ -35,8 +36,8 @@ struct SlotLimits {
   Duration idle_timeout{};                    // Zero disables it.
 };
 
-// Cancels or terminates a session of this node for another node. `signal` is kCancel or kTerminate.
-// Must neither block nor call the service.
+// Cancels or terminates a session of this node for another node. `signal` is kCancel, kTerminate,
+// or kRevokeNode if the session has lost a temporary slot. Must neither block nor call the service.
 using SessionSignalHandler = std::function<void(int32_t process_id, slot::Operation signal)>;
 
 struct SlotServiceOptions {
@@ -76,6 +77,8 @@ struct SlotCreation {
   // Runs between the two phases; an exception aborts the creation. Except for a copy, the snapshot
   // has exactly the transactions that the slot will not deliver.
   std::function<void(const transaction::SnapshotPtr&)> before_persist;
+  // For a permanent cluster slot: runs last before the creation can take effect.
+  std::function<void(const SlotCreationId&)> announce_persist;
 };
 
 // What this node has decoded for a slot since the node started.
@@ -265,7 +268,10 @@ class SlotService final : private slot::Environment {
 
   // The remaining methods block the calling task. `process_id` identifies its session. If the
   // outcome cannot be learned, they throw a fatal 08007; any other error means no effect.
-  slot::Slot create_slot(SlotUser user, const SlotCreation& creation);
+  slot::Slot create_slot(SlotUser user, const SlotCreation& creation,
+                         const runtime::Transport& client);
+  // For a creation whose client got an error elsewhere. Keeps a slot that a session has used.
+  void undo_creation(const SlotCreationId& creation);
   void drop_slot(SlotUser user, const std::string& name, bool wait_if_active,
                  const runtime::Transport& client);
 
@@ -322,7 +328,10 @@ class SlotService final : private slot::Environment {
   slot::Result commit_command(slot::Scope scope, const slot::Command& command);
   void release_slot(slot::Scope scope, slot::SessionId session, const std::string& name,
                     Duration timeout);
-  void roll_back_creation(slot::SessionId session, const slot::Slot& slot);
+  void roll_back_creation(slot::Scope scope, slot::SessionId session,
+                          const SlotCreationId& creation);
+  void remove_settled_markers();
+  void end_owner_sessions_unlocked(const slot::SlotSet::Map& previous_slots) REQUIRES(mutex_);
   bool wait_for_release(const slot::Result& result, bool is_unlimited);
   bool wait_for_primary(TimePoint deadline);
   void wait_for_remote_creations(TimePoint deadline);
@@ -390,6 +399,8 @@ class SlotService final : private slot::Environment {
   TimePoint oldest_retired_since_ GUARDED_BY(mutex_);
   runtime::WaitQueue state_changed_ GUARDED_BY(mutex_);
   std::set<int32_t> temporary_slot_owners_ GUARDED_BY(mutex_);
+  // Rollbacks that are applied, and whose markers still exist.
+  std::vector<SlotCreationId> settled_creations_ GUARDED_BY(mutex_);
   std::map<NodeId, TimePoint> unreachable_since_ GUARDED_BY(mutex_);
   TimePoint available_since_ GUARDED_BY(mutex_);  // The end of the last outage.
   TimePoint last_available_time_ GUARDED_BY(mutex_);

@@ -19,6 +19,7 @@ constexpr uint32_t kLinkRequestMajor = 0x574C;
 constexpr uint32_t kTunnelRequestMajor = 0x5754;
 constexpr uint32_t kResumeRequestMajor = 0x5752;
 constexpr uint32_t kCrashNoticeMajor = 0x5743;
+constexpr uint32_t kRollbackRequestMajor = 0x5755;
 constexpr char kLinkAcceptance = 'L';
 
 enum class AuthenticationCode : int32_t {
@@ -130,6 +131,10 @@ void write_request(std::string& output, const CrashNotice& notice) {
   write_packet(output, kCrashNoticeMajor << 16 | kNewestFormatVersion, notice.body);
 }
 
+void write_request(std::string& output, const RollbackRequest& request) {
+  write_packet(output, kRollbackRequestMajor << 16 | kNewestFormatVersion, request.body);
+}
+
 void write_request(std::string& output, const LinkRequest& request) {
   write_packet(output, kLinkRequestMajor << 16 | request.version,
                static_cast<char>(request.security) + request.origin_host);
@@ -196,6 +201,9 @@ FirstRequest read_first_request(Connection& connection, const runtime::TlsContex
     }
     if (code >> 16 == kCrashNoticeMajor) {
       return CrashNotice{std::string(reader.get_remaining())};
+    }
+    if (code >> 16 == kRollbackRequestMajor) {
+      return RollbackRequest{std::string(reader.get_remaining())};
     }
     if (code >> 16 == kResumeRequestMajor) {
       return ResumeRequest{std::string(reader.get_remaining())};

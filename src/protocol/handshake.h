@@ -47,8 +47,14 @@ struct CrashNotice {
   std::string body;
 };
 
+// From a relay, on a stream of a link, from version 4: undoes a slot creation whose client got an
+// error (server/relay/creation_rollback.h). The node replies with CloseComplete.
+struct RollbackRequest {
+  std::string body;
+};
+
 using FirstRequest = std::variant<StartupRequest, CancelRequest, LinkRequest, TunnelRequest,
-                                  ResumeRequest, CrashNotice>;
+                                  ResumeRequest, CrashNotice, RollbackRequest>;
 
 // Starts TLS on request unless `tls` is null, declines GSS encryption, and negotiates a later minor
 // protocol version down to 3.2.
@@ -61,6 +67,7 @@ void write_request(std::string& output, const CancelRequest& request);
 void write_request(std::string& output, const LinkRequest& request);
 void write_request(std::string& output, const ResumeRequest& request);
 void write_request(std::string& output, const CrashNotice& notice);
+void write_request(std::string& output, const RollbackRequest& request);
 
 // The two ends of a link's handshake. `tls` is null if this end has no such certificate. The first
 // returns the newest version that both ends have, or throws the node's refusal. With a

@@ -58,6 +58,8 @@ enum class BackendType : char {
   kSequenceValues = '&',  // From version 3. Precedes the output that can reveal them.
   kMissingSlot = '?',     // From version 3. The request names a slot that this node lacks.
   kStatementTypes = '*',  // From version 3. Precedes ParseComplete, with what Parse has inferred.
+  kSlotCreation =
+      '+',  // From version 4. The body of the RollbackRequest for a creation that begins.
 };
 
 struct Message {

@@ -72,9 +72,12 @@ void PeerNetwork::serve_channel(Channel channel) {
   const auto connection = std::make_shared<Connection>(Connection{std::move(channel)});
   connections_[peer_id] = connection.get();
   connection->writer = loop_.spawn([this, connection] { run_writer(*connection); });
+  closed_peer_ids_.erase(peer_id);
   callbacks_.on_connection_changed(connection->channel, true);
+  TimePoint read_deadline;
   try {
     while (true) {
+      read_deadline = make_deadline(options_.election_timeout);
       const std::string_view payload = connection->channel.read_frame(options_.election_timeout);
       if (connection->is_closed) {
         // Delivering this frame could reorder it with those of the next connection.
@@ -86,6 +89,9 @@ void PeerNetwork::serve_channel(Channel channel) {
       runtime::yield_if_due();
     }
   } catch (const Error&) {
+    if (!connection->is_closed && get_monotonic_time() < read_deadline) {
+      closed_peer_ids_.insert(peer_id);
+    }
     close_connection(*connection);
     throw;
   }

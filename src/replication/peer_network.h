@@ -43,6 +43,9 @@ class PeerNetwork {
   // Returns the negotiated version, or 0 if the peer is not connected.
   FormatVersion get_peer_version(NodeId peer_id) const;
 
+  // See PeerStatus::has_closed_connection.
+  bool has_closed_connection(NodeId peer_id) const { return closed_peer_ids_.contains(peer_id); }
+
   consensus::LinkQuality get_link_quality(NodeId peer_id) const;
 
  private:
@@ -59,6 +62,7 @@ class PeerNetwork {
   const Callbacks callbacks_;
   std::map<NodeId, Connection*> connections_;
   std::set<NodeId> connector_ids_;
+  std::set<NodeId> closed_peer_ids_;
   bool has_primary_ = false;
 };
 

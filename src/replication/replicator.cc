@@ -533,6 +533,7 @@ class Replicator::Implementation final : private consensus::Environment {
           leadership.is_primary ? advance_progress(peer) : StandbyProgress();
       peer = make_peer_status(peer.id);
       peer.progress = progress;
+      peer.has_closed_connection = network_.has_closed_connection(peer.id);
     }
     status_.received_stream = receiver_.get_progress();
   }

@@ -66,6 +66,8 @@ struct PeerStatus {
   std::string client_address;                  // Empty until the peer has announced it.
   StandbyProgress progress;
   ArchiveReport archive;  // The last one, also of an unreachable peer.
+  // Its last connection ended without a timeout, as it does when its process ends.
+  bool has_closed_connection = false;
 };
 
 struct Status {

@@ -8,6 +8,7 @@
 #include "common/log.h"
 #include "node/node.h"
 #include "protocol/handshake.h"
+#include "server/relay/creation_rollback.h"
 #include "server/relay/tunnel.h"
 #include "server/session_runner.h"
 #include "sql/access/privileges.h"
@@ -214,6 +215,12 @@ void serve_connection(const ServerContext& server, runtime::EventLoop& loop,
   if (const auto* request = std::get_if<protocol::TunnelRequest>(&first_request);
       request && !link) {
     return serve_tunnel(server.node, loop, connection, *request, handshake);
+  }
+  if (const auto* request = std::get_if<protocol::RollbackRequest>(&first_request);
+      request && link) {
+    handle_rollback_request(server, *request);
+    write_empty_message(connection.get_output(), protocol::BackendType::kCloseComplete);
+    return connection.flush();
   }
   if (const auto* request = std::get_if<protocol::ResumeRequest>(&first_request); request && link) {
     const SessionIdentity identity =

@@ -140,8 +140,10 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   node_options.on_writable_term_changed = [&] { relay->handle_writable_term_change(); };
   node_options.replication.prepare_transfer = [&] { return relay->prepare_switchover(); };
   node_options.on_session_signal = [&](int32_t process_id, slot::Operation signal) {
-    sessions.visit_session(
-        process_id, signal == slot::Operation::kTerminate ? terminate_session : cancel_statement);
+    sessions.visit_session(process_id, signal == slot::Operation::kCancel ? cancel_statement
+                                       : signal == slot::Operation::kTerminate
+                                           ? terminate_session
+                                           : terminate_slot_owner);
   };
   node_options.on_reopen_required = [] { kill(getpid(), kReopenSignal); };
   node = node::open_node(node_options);

@@ -75,6 +75,18 @@ bool is_backfill_addressee(const Slot& slot, const Command& command, Lsn end_lsn
                                            std::ranges::any_of(slot.backfill_sources, is_named));
 }
 
+bool is_session_ended(const Slot& slot, const Command& command) {
+  const SessionId session = slot.get_active_session();
+  if (command.operation == Operation::kRestore) {
+    return session.is_set();
+  }
+  if (command.is_temporary && slot.is_temporary && slot.state == State::kReady) {
+    return false;
+  }
+  return command.operation == Operation::kEndSession ? session == command.session
+                                                     : session.node_id == command.session.node_id;
+}
+
 std::string describe_command(const Command& command) {
   std::string text = kOperationNames[static_cast<size_t>(command.operation)];
   if (!command.name.empty()) {

@@ -40,7 +40,7 @@ struct Command {
   std::string name;  // kSync before version 4: a local slot that is about to take a snapshot.
   std::string plugin;
   std::string source_name;
-  bool is_temporary = false;
+  bool is_temporary = false;  // kRevokeNode, from version 4: keeps the finished temporary slots.
   // kSync: if set, the primary logs PublicationEvents::find_outdated_write of it instead, which
   // becomes the restart_lsn of the result.
   Lsn restart_lsn = kInvalidLsn;
@@ -84,6 +84,9 @@ bool is_backfill_command(std::string_view payload);
 
 // True if the kBackfill `command`, whose record ends at `end_lsn`, applies to `slot`.
 bool is_backfill_addressee(const Slot& slot, const Command& command, Lsn end_lsn);
+
+// True if `command`, which ends sessions, takes `slot` from its active session.
+bool is_session_ended(const Slot& slot, const Command& command);
 
 // Returns one line for `walshift wal dump`.
 std::string describe_command(const Command& command);

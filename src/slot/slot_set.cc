@@ -219,16 +219,11 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
 }
 
 void SlotSet::end_sessions(const Command& command) {
-  const auto has_ended = [&](SessionId session) {
-    if (command.operation == Operation::kRestore) {
-      return session.is_set();
-    }
-    return command.operation == Operation::kEndSession ? session == command.session
-                                                       : session.node_id == command.session.node_id;
-  };
-  std::erase_if(slots_, [&](const auto& entry) { return has_ended(entry.second.owner); });
+  std::erase_if(slots_, [&](const auto& entry) {
+    return entry.second.owner.is_set() && is_session_ended(entry.second, command);
+  });
   for (auto& [name, slot] : slots_) {
-    if (has_ended(slot.holder)) {
+    if (is_session_ended(slot, command)) {
       release_slot(slot, command.time);
     }
   }

@@ -10,16 +10,30 @@
 namespace walshift::slot {
 namespace {
 
-std::vector<Command> make_maintenance_commands(const SlotSet& slots, const Limits& limits,
-                                               WallTime now) {
+std::vector<Command> make_revocations(const SlotSet& slots, const Limits& limits, WallTime now,
+                                      FormatVersion version) {
   std::vector<Command> commands;
-  for (const NodeId node_id : limits.lost_node_ids) {
-    if (std::ranges::any_of(slots.get_slots(), [&](const auto& entry) {
-          return entry.second.get_active_session().node_id == node_id;
-        })) {
-      commands.push_back({.operation = Operation::kRevokeNode, .session = {node_id}, .time = now});
+  const auto add_revocations = [&](const std::vector<NodeId>& node_ids,
+                                   bool keeps_temporary_slots) {
+    for (const NodeId node_id : node_ids) {
+      const Command command{.operation = Operation::kRevokeNode,
+                            .session = {node_id},
+                            .is_temporary = keeps_temporary_slots,
+                            .time = now};
+      if (std::ranges::any_of(slots.get_slots(), [&](const auto& entry) {
+            return is_session_ended(entry.second, command);
+          })) {
+        commands.push_back(command);
+      }
     }
-  }
+  };
+  add_revocations(limits.lost_node_ids, false);
+  add_revocations(limits.silent_node_ids, version >= kFormatVersion4);
+  return commands;
+}
+
+std::vector<Command> make_invalidations(const SlotSet& slots, const Limits& limits, WallTime now) {
+  std::vector<Command> commands;
   for (const auto& [name, slot] : slots.get_slots()) {
     if (!slot.needs_wal()) {
       continue;
@@ -411,11 +425,14 @@ void StateMachine::run_maintenance(const Limits& limits) {
     }
   }
   const WallTime now = environment_.get_current_time();
-  for (const Command& command : make_maintenance_commands(local_slots_, limits, now)) {
+  for (const Command& command : make_invalidations(local_slots_, limits, now)) {
     apply_local_command(command);
   }
   if (is_leading() && applied_lsn_ >= appended_maintenance_lsn_) {
-    for (const Command& command : make_maintenance_commands(cluster_slots_, limits, now)) {
+    std::vector<Command> commands = make_revocations(cluster_slots_, limits, now, cluster_version_);
+    std::ranges::move(make_invalidations(cluster_slots_, limits, now),
+                      std::back_inserter(commands));
+    for (const Command& command : commands) {
       appended_maintenance_lsn_ =
           environment_.append_slot_record(primary_term_, encode_command(command, cluster_version_))
               .value_or(kInvalidLsn);
@@ -424,7 +441,7 @@ void StateMachine::run_maintenance(const Limits& limits) {
     // A standby's disk can be smaller than the primary's, so it enforces its own size limits.
     const Limits size_limits{.minimum_restart_lsn = limits.minimum_restart_lsn,
                              .minimum_confirmed_lsn = limits.minimum_confirmed_lsn};
-    for (const Command& command : make_maintenance_commands(cluster_slots_, size_limits, now)) {
+    for (const Command& command : make_invalidations(cluster_slots_, size_limits, now)) {
       submit_command(Scope::kCluster, command);
     }
   }
@@ -506,7 +523,7 @@ void StateMachine::restore_local_slots(std::string_view bytes, Lsn oldest_wal_ls
   local_slots_.apply_deactivation(status_lsn_);
   const Limits limits{.minimum_restart_lsn = oldest_wal_lsn,
                       .minimum_confirmed_lsn = reclaimed_lsn};
-  for (const Command& command : make_maintenance_commands(local_slots_, limits, 0)) {
+  for (const Command& command : make_invalidations(local_slots_, limits, 0)) {
     apply_local_command(command);
   }
 }

@@ -55,6 +55,8 @@ struct Limits {
   // Slots that need older external values are invalidated.
   Lsn minimum_confirmed_lsn = kInvalidLsn;
   bool are_local = false;  // A standby invalidates no cluster slot for them.
+  // Like lost_node_ids, but from cluster version 4 their sessions keep their temporary slots.
+  std::vector<NodeId> silent_node_ids;
 };
 
 // Owns one node's WAL level and slots. Cluster slots change only when a committed record is

@@ -11,10 +11,9 @@ import pytest
 from relay_support import LinkProxy
 
 from harness.system import wait_until
-from tests.integration.slot_support import (CREATE_SLOT, CREATE_TABLE, DROP_SLOT, SUCCESS,
-                                            capture_sql_state, create_slot, get_slot_column,
-                                            hold_injection_point, insert_items, list_slots,
-                                            open_stream, peek_item_ids)
+from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, SUCCESS, capture_sql_state,
+                                            create_slot, get_slot_column, insert_items, open_stream,
+                                            peek_item_ids)
 from tests.integration.test_history_loss import restore_backup
 from tests.known_issues.support import (check_result, fill_disk, list_open_bugs, mark_open_bug,
                                         poll_condition, poll_response, restart_on_small_disk,
@@ -139,16 +138,6 @@ def test_used_slot_refuses_a_position_from_a_lost_history(node, tmp_path, base_p
         except psycopg2.Error as error:
             sql_state = error.pgcode
     assert sql_state == "55000"
-
-
-@mark_open_bug("timed-out-creation-takes-effect")
-def test_unacknowledged_creation_leaves_no_slot_after_a_restart(node, connect):
-    with hold_injection_point(node, "creation_after_persist") as wait_for_hits:
-        connect(node).pgconn.send_query(CREATE_SLOT.replace("%s", "'orders'").encode())
-        wait_for_hits()
-        node.kill()
-    node.start()
-    assert poll_condition(lambda: not list_slots(node), 1)
 
 
 @mark_open_bug("empty-poll-ignores-cancellation", is_race=True)

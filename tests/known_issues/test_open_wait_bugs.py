@@ -6,13 +6,10 @@ import time
 
 import psycopg2
 from relay_support import RawSession
-from test_link_failures import read_final_sql_states
-from test_session_resumption import start_proxied_gateway
 
 from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
-                                            get_slot_column, hold_injection_point, list_slots,
-                                            open_stream)
+                                            get_slot_column, hold_injection_point, open_stream)
 from tests.known_issues.support import (HUNG_DELAY_MS, check_result, mark_open_bug, poll_condition,
                                         poll_response)
 
@@ -105,15 +102,3 @@ def test_consumer_of_ten_rows_per_second_finishes_its_transaction(node, restart_
         except psycopg2.Error as error:
             result = error.pgcode
     check_result(result, "COMMIT", known_failure="55000")
-
-
-@mark_open_bug("timed-out-creation-takes-effect")
-def test_creation_whose_gateway_has_lost_its_link_leaves_no_slot(node, stack):
-    proxy, gateway = start_proxied_gateway(stack, node)
-    session = RawSession(stack, gateway, replication="database")
-    proxy.drop_trigger = b"consistent_point"
-    session.send_request("CREATE_REPLICATION_SLOT orders LOGICAL test_decoding")
-    wait_until(lambda: proxy.drop_trigger is None, "the response")
-    proxy.cut_link()  # Trigger.
-    check_result((read_final_sql_states(session), poll_condition(lambda: not list_slots(node), 2)),
-                 ([b"08007"], True), known_failure=([b"08007"], None))

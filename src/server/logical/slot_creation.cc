@@ -99,11 +99,12 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
     if (use_snapshot) {
       use_snapshot(snapshot);
     }
-    if (session.get_connection().get_transport().is_closed_by_peer()) {
-      throw Error(sql_state::kConnectionFailure, "client closed the connection").mark_fatal();
-    }
   };
-  slot::Slot slot = service.create_slot(session.get_slot_user(), creation);
+  if (SessionRelay* relay = session.get_relay()) {
+    creation.announce_persist = std::bind_front(&SessionRelay::announce_slot_creation, relay);
+  }
+  slot::Slot slot = service.create_slot(session.get_slot_user(), creation,
+                                        session.get_connection().get_transport());
   // The slot exists, so a late cancellation must not fail the statement.
   session.disable_cancellation();
   return slot;

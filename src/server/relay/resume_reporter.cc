@@ -2,6 +2,7 @@
 
 #include "node/node.h"
 #include "server/relay/commit_tag.h"
+#include "server/relay/creation_rollback.h"
 #include "server/relay/relay_service.h"
 #include "server/relay/session_state.h"
 #include "server/session/session.h"
@@ -156,6 +157,15 @@ void ResumeReporter::check_slot_name(std::string_view slot_name) {
                           protocol::BackendType::kMissingSlot)
       .write_bytes(slot_name);
   wait_for_relay();
+}
+
+void ResumeReporter::announce_slot_creation(const node::SlotCreationId& creation) {
+  if (get_stream().get_version() >= kFormatVersion4) {
+    protocol::MessageWriter(session_.get_connection().get_output(),
+                            protocol::BackendType::kSlotCreation)
+        .write_bytes(make_rollback_request(session_.get_server(), creation).body);
+    wait_for_relay();
+  }
 }
 
 void ResumeReporter::write_statement_types(std::string_view statement_name) {

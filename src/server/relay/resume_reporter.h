@@ -48,6 +48,7 @@ class ResumeReporter final : public SessionRelay {
   void announce_side_effect() override;
   void mark_irrevocable() override;
   void check_slot_name(std::string_view slot_name) override;
+  void announce_slot_creation(const node::SlotCreationId& creation) override;
   void write_statement_types(std::string_view statement_name) override;
   void expect_commit(std::string_view command_tag, bool ends_request) override;
   std::string make_commit_tag() override;

@@ -100,6 +100,14 @@ void terminate_session(const SessionStatus& status) {
           .mark_fatal());
 }
 
+void terminate_slot_owner(const SessionStatus& status) {
+  status.task->interrupt(
+      Error(sql_state::kAdminShutdown,
+            "terminating connection because its temporary replication slot was dropped")
+          .with_detail("The primary had lost contact with this node.")
+          .mark_fatal());
+}
+
 Error make_cancellation_error() {
   return Error(sql_state::kQueryCanceled, "canceling statement due to user request");
 }

@@ -108,6 +108,8 @@ void interrupt_statement(const SessionStatus& status, Error error);
 
 // Disconnects the session with 57P01.
 void terminate_session(const SessionStatus& status);
+// For a session whose temporary slot the primary has dropped.
+void terminate_slot_owner(const SessionStatus& status);
 
 // Returns the error that ends the SQL sessions of a former primary that cannot move.
 Error make_demotion_error();

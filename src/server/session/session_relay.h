@@ -3,6 +3,10 @@
 #include <string>
 #include <string_view>
 
+namespace walshift::node {
+struct SlotCreationId;
+}
+
 namespace walshift::server {
 
 // What a session that runs behind a relay reports, so that it can continue on another primary.
@@ -23,6 +27,9 @@ class SessionRelay {
   // Call it before using `slot_name`. If that is a local slot of the relay's node, the relay ends
   // the session.
   virtual void check_slot_name(std::string_view slot_name) = 0;
+
+  // Returns once the relay will undo `creation` if its client gets no result.
+  virtual void announce_slot_creation(const node::SlotCreationId& creation) = 0;
 
   // Call it before ParseComplete. Another node could infer other types from the same text.
   virtual void write_statement_types(std::string_view statement_name) = 0;
