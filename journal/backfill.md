@@ -26,11 +26,9 @@ These options were compared on paper, and not built:
 | A limit on unconfirmed chunks | None | They cost the reader a key each, and a consumer that does not confirm retains the WAL anyway. A limit would stall a consumer that confirms only commits behind empty chunks. |
 | Local slots | Refused | They have no identity in the WAL, and exist to work without a quorum. |
 | A table that joins | A Truncate only if it was selected before | Always truncating needs no memory of former tables, but copies the referencing tables again. |
-| `ADD COLUMN ... DEFAULT constant` | No resync | It is the usual online change, and would send 2 TB again. |
+| `ADD COLUMN ... DEFAULT` | An Update of each row | Sending nothing, the first design, left NULL in a consumer that does not repeat the statement, and another value after `now()`. A resync would empty the consumer's table for days, for the usual online change. |
 
-A shard can follow as one more field of `Slot`. The position is a key bound, which holds for any subset of the rows, and
-a copy of a slot already inherits that position and its source's unconfirmed requests (`backfill_sources`). The hash
-filter belongs beside `is_key_copied` in the decoder, and in `BackfillWriter::write_rows`.
+A shard is one more field of `Slot` ([shards.md](shards.md)).
 
 ## Measurements
 
@@ -70,8 +68,16 @@ alternating runs). Each of its slot records grew by about 22 bytes, because the 
   output during a copy, and an outdated request. Each now has a test of its own. The slot simulation did not reach a
   copy of a copy in 300 seeds, which an integration test covers. All twelve are detected.
 
-## Open
+## A range that outgrows its LSNs
 
-The padding of a record is fixed before its rows are known. If the range gains more rows than the spare LSNs, the
-surplus rows share an LSN. Ending the chunk after a number of rows would avoid that, but the position would then depend
-on the rows, and skipping a record would have to read them.
+The padding of a record is fixed before its rows are known. At first, surplus rows shared one LSN, and a consumer that
+resumes inside a transaction by that LSN could skip some. Three remedies were considered:
+
+- The primary could bound the new rows by the WAL since the request was planned. A large transaction's commit record
+  breaks that bound, and a bulk load would need megabytes of padding for each chunk.
+- Readers could count the inserts since then, but that WAL can precede their `restart_lsn`.
+- Chosen: the chunk ends at its last LSN. The position then depends on the rows, which every node can repeat. A stream
+  that sends the chunk pays nothing. One that skips it, and `pg_replication_slot_advance`, must count its rows.
+
+A chunk of a table that the stream does not select used to cover the whole table without padding. It is now planned like
+any other, because a later stream can select the table.

@@ -139,4 +139,41 @@ void BackfillRows::release_memory() {
   }
 }
 
+void skip_chunk(const DecoderEnvironment& environment, const BackfillTracker::Chunk& chunk,
+                Lsn chunk_lsn, std::optional<BackfillRows>& rows) {
+  if (!rows || !rows->has_chunk(chunk, chunk_lsn)) {
+    rows.emplace(environment, chunk, chunk_lsn);
+  }
+  while (!rows->continue_pass()) {
+    runtime::yield_after_long_step();
+  }
+  storage::CacheFillCounter fill_counter = 0;
+  const std::unique_ptr<storage::Iterator> iterator = rows->create_iterator(chunk, fill_counter);
+  for (size_t row_count = 0; iterator->is_valid(); iterator->advance(), ++row_count) {
+    if (row_count == chunk.padding.size()) {
+      return environment.backfill->end_chunk(chunk, iterator->get_key());
+    }
+    runtime::yield_if_due();
+  }
+}
+
+void skip_backfill_record(const DecoderEnvironment& environment, const wal::Record& record,
+                          std::optional<BackfillRows>& rows) {
+  BackfillTracker& tracker = *environment.backfill;
+  if (const std::optional<slot::Command> command = tracker.read_request(record)) {
+    if (const auto chunk = tracker.apply_request(command->backfill_request, record.end_lsn).chunk) {
+      skip_chunk(environment, *chunk, record.end_lsn, rows);
+    }
+    release_passed_rows(rows, record.end_lsn);
+  } else {
+    tracker.skip_transaction(record, *environment.wal, environment.read_limiter);
+  }
+}
+
+void release_passed_rows(std::optional<BackfillRows>& rows, Lsn lsn) {
+  if (rows && rows->get_last_chunk_lsn() <= lsn) {
+    rows.reset();
+  }
+}
+
 }  // namespace walshift::decoding

@@ -56,4 +56,16 @@ class BackfillRows {
   std::string erased_key_;  // The old key, if the next entry is a key update.
 };
 
+// Sends nothing for `chunk`, whose record ends at `chunk_lsn`, but counts its rows, on which its end
+// depends. `rows` is kept for the later chunks of its pass.
+void skip_chunk(const DecoderEnvironment& environment, const BackfillTracker::Chunk& chunk,
+                Lsn chunk_lsn, std::optional<BackfillRows>& rows);
+
+// Passes `record`, which is not decoded, to the tracker of `environment`.
+void skip_backfill_record(const DecoderEnvironment& environment, const wal::Record& record,
+                          std::optional<BackfillRows>& rows);
+
+// Resets `rows`, and so releases its snapshot, unless it has a chunk after `lsn`.
+void release_passed_rows(std::optional<BackfillRows>& rows, Lsn lsn);
+
 }  // namespace walshift::decoding

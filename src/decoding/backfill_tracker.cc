@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "decoding/table_selection.h"
+#include "transaction/keys.h"
 #include "transaction/record/chunk_reader.h"
 
 namespace walshift::decoding {
@@ -64,11 +65,12 @@ BackfillTracker::Output BackfillTracker::apply_request(const slot::BackfillReque
   const catalog::CatalogPtr catalog = history_.get_catalog_at(end_lsn);
   if (request.action != BackfillAction::kResync) {
     const bool is_chunk = request.action == BackfillAction::kChunk;
+    Output output{.chunk = is_chunk ? apply_chunk(request, *catalog) : std::nullopt};
     const bool is_applied =
-        is_chunk ? apply_chunk(request, *catalog) : start_backfill(request.selection, *catalog);
+        is_chunk ? output.chunk.has_value() : start_backfill(request.selection, *catalog);
     ++request_count_;
     ignored_request_count_ += is_applied ? 0 : 1;
-    return {.has_chunk = is_chunk && is_applied};
+    return output;
   }
   const catalog::Table* table = catalog->find_table(request.table_oid);
   if (table == nullptr || state_.mode == BackfillMode::kWaiting ||
@@ -99,16 +101,22 @@ bool BackfillTracker::start_backfill(const slot::SelectionOptions& selection,
 }
 
 // A request races with rewrites, resyncs and the requests of an earlier stream.
-bool BackfillTracker::apply_chunk(const slot::BackfillRequest& request,
+std::optional<BackfillTracker::Chunk> BackfillTracker::apply_chunk(const slot::BackfillRequest& request,
                                   const catalog::Catalog& catalog) {
   const TableCopy* copy = find_copy(request.table_oid);
   if (copy == nullptr || copy->is_deselected || copy->next_key != request.first_key ||
       catalog.find_table(request.table_oid)->storage_id != request.storage_id) {
-    return false;
+    return std::nullopt;
   }
-  set_copy(request.table_oid,
-           request.end_key.empty() ? std::nullopt : std::optional(TableCopy{request.end_key}));
-  return true;
+  Chunk chunk{request, copy->stale_end_key};
+  end_chunk(chunk, chunk.end_key);
+  return chunk;
+}
+
+void BackfillTracker::end_chunk(const Chunk& chunk, std::string_view next_key) {
+  const TableCopy copy{.next_key = std::string(next_key),
+                       .stale_end_key = next_key < chunk.stale_end_key ? chunk.stale_end_key : ""};
+  set_copy(chunk.table_oid, next_key.empty() ? std::nullopt : std::optional(copy));
 }
 
 void BackfillTracker::apply_catalog_changes(const catalog::Catalog& old_catalog,
@@ -148,6 +156,27 @@ void BackfillTracker::compare_table(Oid table_oid, const TableSelection& old_sel
              (!was_selected || table->storage_id != old_table->storage_id ||
               !selection.has_same_contents(*table, old_selection, *old_table))) {
     restarted_oids_.insert(table_oid);
+  } else if (has_delivered_rows(table_oid) && state_.mode == BackfillMode::kAutomatic) {
+    refresh_rows(selection, *table, *old_table);
+  }
+}
+
+// Adding a column with a default is the usual online change, so the consumer should keep its rows.
+void BackfillTracker::refresh_rows(const TableSelection& selection, const catalog::Table& table,
+                                   const catalog::Table& old_table) {
+  const TableCopy* copy = find_copy(table.oid);
+  const bool has_added_values = selection.has_added_values(table, old_table);
+  if (!has_added_values && (copy == nullptr || copy->stale_end_key.empty())) {
+    return;
+  }
+  if (!selection.can_update_rows(table, old_table)) {
+    restarted_oids_.insert(table.oid);
+  } else if (has_added_values) {
+    set_copy(table.oid,
+             TableCopy{.stale_end_key = copy != nullptr
+                                            ? std::max(copy->next_key, copy->stale_end_key)
+                                            : storage::get_prefix_end(
+                                                  transaction::make_storage_prefix(table.storage_id))});
   }
 }
 
@@ -183,12 +212,8 @@ std::vector<Oid> BackfillTracker::finish_transaction(const catalog::Catalog& cat
   return oids;
 }
 
-void BackfillTracker::skip_record(const wal::Record& record, const wal::Wal& wal,
+void BackfillTracker::skip_transaction(const wal::Record& record, const wal::Wal& wal,
                                   wal::ReadLimiter* limiter) {
-  if (const std::optional<slot::Command> command = read_request(record)) {
-    apply_request(command->backfill_request, record.end_lsn);
-    return;
-  }
   if (state_.mode == BackfillMode::kNone || transaction::read_commit_header(record).xid == 0) {
     return;
   }
@@ -223,7 +248,7 @@ bool BackfillTracker::is_key_copied(Oid table_oid, std::string_view key) const {
     return false;
   }
   const TableCopy* copy = find_copy(table_oid);
-  return copy == nullptr || key < copy->next_key;
+  return copy == nullptr || key < copy->next_key || key < copy->stale_end_key;
 }
 
 const slot::BackfillState& BackfillTracker::confirm_state(Lsn lsn) {

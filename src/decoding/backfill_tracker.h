@@ -24,10 +24,14 @@ class TableSelection;
 // later record in log order. Not thread-safe. `history` must outlive it.
 class BackfillTracker {
  public:
+  struct Chunk : slot::BackfillRequest {
+    std::string stale_end_key;  // See slot::TableCopy.
+  };
+
   // What the stream sends for a request.
   struct Output {
     std::vector<Oid> truncated_oids;
-    bool has_chunk = false;
+    std::optional<Chunk> chunk;
   };
 
   BackfillTracker(const slot::Slot& slot, const catalog::History& history);
@@ -35,6 +39,10 @@ class BackfillTracker {
   // Returns the command of `record` if that is a backfill request which applies to the slot.
   std::optional<slot::Command> read_request(const wal::Record& record) const;
   Output apply_request(const slot::BackfillRequest& request, Lsn end_lsn);
+
+  // Call it before the next record if the rows of the last request's `chunk` exceed its padding.
+  // `next_key` is that of the first surplus row.
+  void end_chunk(const Chunk& chunk, std::string_view next_key);
 
   // The events of the transaction that ends at `end_lsn`. finish_transaction returns the tables to
   // truncate before its commit.
@@ -44,8 +52,8 @@ class BackfillTracker {
   void apply_truncation(const transaction::Truncation& truncation);
   std::vector<Oid> finish_transaction(const catalog::Catalog& catalog);
 
-  // Has the effect of the methods above, for a record that is not decoded.
-  void skip_record(const wal::Record& record, const wal::Wal& wal, wal::ReadLimiter* limiter);
+  // Has the effect of those four, for a record that is not decoded.
+  void skip_transaction(const wal::Record& record, const wal::Wal& wal, wal::ReadLimiter* limiter);
 
   // True if a copy has yet to begin or to end. Only then can is_key_copied return false.
   bool is_copying() const {
@@ -73,10 +81,12 @@ class BackfillTracker {
   };
 
   bool start_backfill(const slot::SelectionOptions& selection, const catalog::Catalog& catalog);
-  bool apply_chunk(const slot::BackfillRequest& request, const catalog::Catalog& catalog);
+  std::optional<Chunk> apply_chunk(const slot::BackfillRequest& request, const catalog::Catalog& catalog);
   void compare_table(Oid table_oid, const TableSelection& old_selection,
                      const catalog::Table* old_table, const TableSelection& selection,
                      const catalog::Table* table);
+  void refresh_rows(const TableSelection& selection, const catalog::Table& table,
+                    const catalog::Table& old_table);
   const slot::TableCopy* find_copy(Oid table_oid) const;
   bool has_delivered_rows(Oid table_oid) const;
   void set_copy(Oid table_oid, std::optional<slot::TableCopy> copy);

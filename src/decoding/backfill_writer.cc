@@ -10,7 +10,7 @@ constexpr size_t kMaxStepSize = size_t{256} << 10;
 
 }  // namespace
 
-void BackfillWriter::write_request(const wal::Record& record, slot::Command command) {
+void BackfillWriter::write_request(const wal::Record& record, const slot::Command& command) {
   const DecoderEnvironment& environment = state_.environment;
   BackfillTracker::Output output =
       environment.backfill->apply_request(command.backfill_request, record.end_lsn);
@@ -26,35 +26,36 @@ void BackfillWriter::write_request(const wal::Record& record, slot::Command comm
     commit_transaction();
   }
   const catalog::Table* table = state_.catalog->find_table(command.backfill_request.table_oid);
-  if (!output.has_chunk || plugin_.get_row_selection(*table) == RowSelection::kNone) {
-    if (rows_ && rows_->get_last_chunk_lsn() <= record.end_lsn) {
-      rows_.reset();
+  if (!output.chunk || plugin_.get_row_selection(*table) == RowSelection::kNone) {
+    if (output.chunk) {
+      skip_chunk(environment, *output.chunk, record.end_lsn, rows_);
     }
-    return;
+    return release_passed_rows(rows_, record.end_lsn);
   }
   environment.check_select_privilege(*state_.catalog, *table);
-  chunk_ = std::move(command.backfill_request);
+  chunk_ = *std::move(output.chunk);
   table_ = table;
   has_begun_ = false;
   // The error of a row filter must precede the Begin.
   state_.is_dry_run = plugin_.get_row_selection(*table) == RowSelection::kFiltered;
   if (!rows_ || !rows_->has_chunk(chunk_, record.end_lsn)) {
     rows_.emplace(environment, chunk_, record.end_lsn);
-    is_pass_complete_ = false;
   }
 }
 
 void BackfillWriter::continue_transaction() {
-  if (!is_pass_complete_ && !(is_pass_complete_ = rows_->continue_pass())) {
-    return;
-  }
   if (!iterator_) {
+    if (!rows_->continue_pass()) {
+      return;
+    }
     iterator_ = rows_->create_iterator(chunk_, fill_counter_);
     state_.change_lsn = first_lsn_;
   }
-  write_rows();
-  if (iterator_->is_valid()) {
+  if (!write_rows()) {
     return;
+  }
+  if (iterator_->is_valid() && !state_.is_dry_run) {
+    state_.environment.backfill->end_chunk(chunk_, iterator_->get_key());
   }
   iterator_.reset();
   if (std::exchange(state_.is_dry_run, false)) {
@@ -64,18 +65,19 @@ void BackfillWriter::continue_transaction() {
     commit_transaction();
   }
   table_ = nullptr;
-  if (rows_->get_last_chunk_lsn() == state_.end_lsn) {
-    rows_.reset();
-  }
+  release_passed_rows(rows_, state_.end_lsn);
 }
 
-void BackfillWriter::write_rows() {
-  // As in other transactions, change_lsn + 1 stays below the commit LSN.
-  const Lsn max_change_lsn = state_.get_commit_lsn() - 2;
-  const RowChange change{ChangeKind::kInsert, *table_, nullptr, &row_, /*is_backfill=*/true};
+// Returns true at the end of the chunk's range or of its LSNs.
+bool BackfillWriter::write_rows() {
+  // With the record's header, change_lsn + 1 stays below the commit LSN, as in other transactions.
+  const Lsn end_lsn = first_lsn_ + chunk_.padding.size();
   values_.reset_read_size();
-  for (size_t size = 0; iterator_->is_valid() && size + values_.get_read_size() < kMaxStepSize;
-       iterator_->advance()) {
+  for (size_t size = 0; iterator_->is_valid() && state_.change_lsn < end_lsn;
+       iterator_->advance(), ++state_.change_lsn) {
+    if (size + values_.get_read_size() >= kMaxStepSize) {
+      return false;
+    }
     const std::string_view key = iterator_->get_key();
     size += key.size();
     if (state_.environment.shard.contains_row(key)) {
@@ -84,14 +86,17 @@ void BackfillWriter::write_rows() {
       }
       const std::string_view encoded_row = iterator_->get_value().bytes;
       size += encoded_row.size();
+      const bool is_update = key < chunk_.stale_end_key;
+      const RowChange change{is_update ? ChangeKind::kUpdate : ChangeKind::kInsert, *table_,
+                             is_update ? &row_ : nullptr, &row_, /*is_backfill=*/true};
       if (table_->decode_row(encoded_row, row_)) {
         values_.bind_values(change, chunk_.storage_id);
       }
       plugin_.write_row_change(change);
     }
-    state_.change_lsn = std::min(state_.change_lsn + 1, max_change_lsn);
     runtime::yield_if_due();
   }
+  return true;
 }
 
 void BackfillWriter::commit_transaction() {

@@ -109,6 +109,7 @@ class Decoder::Implementation {
   // The consumer then lacks rows that other streams' consumers have.
   bool is_copying() const { return backfill_ != nullptr && backfill_->is_copying(); }
 
+  BackfillWriter& get_backfill_writer() { return backfill_writer_; }
   void disable_output_reuse() { state_.is_output_reusable = false; }
 
   size_t skip_records(const SharedBatch& batch, size_t index) {
@@ -152,7 +153,7 @@ class Decoder::Implementation {
       const runtime::InterruptDeferral deferral;
       state_.commit_catalog = nullptr;
       set_catalog(history_.get_catalog_at(record.end_lsn));
-      backfill_writer_.write_request(record, *std::move(command));
+      backfill_writer_.write_request(record, *command);
     }
   }
 
@@ -548,6 +549,10 @@ Decoder::Decoder(const catalog::History& history, std::string_view plugin_name,
 Decoder::~Decoder() = default;
 
 void Decoder::check_start(Lsn start_lsn) const { implementation_->check_start(start_lsn); }
+
+void Decoder::skip_delivered_record(const wal::Record& record) {
+  implementation_->get_backfill_writer().skip_record(record);
+}
 
 bool Decoder::can_decode_batch(const SharedBatch& batch) const {
   const StreamState& state = implementation_->get_state();

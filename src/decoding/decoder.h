@@ -128,6 +128,9 @@ class Decoder {
   void continue_transaction();
   bool is_inside_transaction() const;
 
+  // Replaces decode_record for a record that the consumer has, but the slot has not confirmed.
+  void skip_delivered_record(const wal::Record& record);
+
   // The next two replace decode_record for the records of a `batch` that this accepts.
   bool can_decode_batch(const SharedBatch& batch) const;
 

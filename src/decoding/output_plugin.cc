@@ -19,10 +19,13 @@ bool RowChange::has_old_identity() const {
 }
 
 bool RowChange::is_selected_by(const catalog::PublishedActions& actions) const {
+  if (is_backfill) {
+    return true;
+  }
   if (kind == ChangeKind::kUpdate || is_split_update) {
     return actions.has_update;
   }
-  return kind == ChangeKind::kInsert ? actions.has_insert || is_backfill : actions.has_delete;
+  return kind == ChangeKind::kInsert ? actions.has_insert : actions.has_delete;
 }
 
 std::string StreamState::format_commit_time() const {

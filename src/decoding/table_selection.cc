@@ -3,9 +3,11 @@
 #include <absl/strings/str_join.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 
 #include "types/identifier.h"
+#include "types/row_codec.h"
 
 namespace walshift::decoding {
 namespace {
@@ -14,6 +16,11 @@ constexpr const char* kPublicationNames = "publication_names";
 
 bool has_column(const catalog::Table& table, catalog::AttributeNumber number) {
   return std::cmp_less_equal(number, table.columns.size()) && !table.get_column(number).is_dropped;
+}
+
+// A rule without columns is that of a plugin without publications.
+bool includes_column(const PublicationRule& rule, catalog::AttributeNumber number) {
+  return rule.columns.empty() || std::ranges::binary_search(rule.columns, number);
 }
 
 // Returns the row filter of each rule, with those of its columns that `other_table` has too.
@@ -102,6 +109,29 @@ bool TableSelection::has_same_contents(const catalog::Table& table,
     }
   }
   return list_contents(rules, old_table) == list_contents(old_rules, table);
+}
+
+bool TableSelection::has_added_values(const catalog::Table& table,
+                                      const catalog::Table& old_table) const {
+  return std::ranges::any_of(table.columns, [&](const catalog::Column& column) {
+    return std::cmp_greater(column.number, old_table.columns.size()) && !column.is_dropped &&
+           !types::decode_field(table.missing_values, column.number).is_null() &&
+           std::ranges::any_of(list_rules(table), [&](const PublicationRule& rule) {
+             return includes_column(rule, column.number);
+           });
+  });
+}
+
+// Under REPLICA IDENTITY FULL, the old row of an update would have the added value too.
+bool TableSelection::can_update_rows(const catalog::Table& table,
+                                     const catalog::Table& old_table) const {
+  const catalog::Index* index = table.find_replica_identity_index();
+  const catalog::Index* old_index = old_table.find_replica_identity_index();
+  return index != nullptr && old_index != nullptr && index->columns == old_index->columns &&
+         std::ranges::all_of(list_rules(table), [&](const PublicationRule& rule) {
+           return (!publications_ || (rule.actions.has_insert && rule.actions.has_update)) &&
+                  std::ranges::all_of(index->columns, std::bind_front(includes_column, rule));
+         });
 }
 
 }  // namespace walshift::decoding

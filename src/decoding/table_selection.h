@@ -24,6 +24,12 @@ class TableSelection {
   bool has_same_contents(const catalog::Table& table, const TableSelection& old_selection,
                          const catalog::Table& old_table) const;
 
+  // True if it delivers a column that `old_table` lacks, and that is not NULL in the existing rows.
+  bool has_added_values(const catalog::Table& table, const catalog::Table& old_table) const;
+
+  // True if a consumer with the rows of `old_table` can apply an update of each row of `table`.
+  bool can_update_rows(const catalog::Table& table, const catalog::Table& old_table) const;
+
  private:
   std::vector<PublicationRule> list_rules(const catalog::Table& table) const;
 

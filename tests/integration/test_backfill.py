@@ -85,14 +85,38 @@ def test_existing_rows_arrive_between_changes(node, output_format):
     assert not consumer.list_events("T")
 
 
-def test_rows_of_a_chunk_have_distinct_lsns(node):
-    consumer = start_copy(node)
+def check_chunk_lsns(consumer):
     previous_lsn = 0
     for end_lsn, (begin, *rows, _) in consumer.transactions.items():
         lsns = [lsn for lsn, _ in rows]
         assert begin[1].row == BACKFILL_XID
         assert lsns == sorted(set(lsns)) and previous_lsn < lsns[0] and lsns[-1] + 2 < end_lsn
         previous_lsn = end_lsn
+
+
+def test_rows_of_a_chunk_have_distinct_lsns(node):
+    check_chunk_lsns(start_copy(node))
+
+
+@pytest.mark.parametrize("method", ["get", "advance", "start_lsn"])
+def test_chunk_ends_early_if_its_range_outgrows_its_lsns(node, method):
+    """The position after that chunk is the same whether the chunk is sent or skipped."""
+    consumer = StrictConsumer("feed", "pgoutput").create_slot(node)
+    node.execute("UPDATE items SET id = id * 10000")
+    consumer.poll(node)
+    with ThreadPoolExecutor() as executor:
+        with hold_injection_point(node, "backfill_before_request") as wait_for_request:
+            poll = executor.submit(consumer.poll, node, "get" if method == "get" else "peek")
+            wait_for_request()
+            node.execute("INSERT INTO items SELECT generate_series(250001, 251200)")
+        poll.result()
+    assert len(consumer.list_events("I")) == 24 + 8 + 1024
+    if method == "advance":
+        node.execute("SELECT pg_replication_slot_advance('feed', %s)",
+                     [format_lsn(consumer.applied_lsn)])
+    consumer.stream(node, lambda: len(consumer.list_events("I")) >= 1300, consumer.applied_lsn)
+    check_chunk_lsns(consumer)
+    consumer.check_tables(node, "items")
 
 
 @pytest.mark.parametrize("statement", [
@@ -178,6 +202,38 @@ def test_schema_change_restarts_the_copy(node, statement, query, is_restarted, i
     consumer.drain(node)
     consumer.check_tables(node, ("items", query))
     assert list_truncated_tables(consumer) == ["items"] * is_restarted
+
+
+@all_formats
+@pytest.mark.parametrize("is_complete", [False, True])
+def test_default_of_an_added_column_is_sent_as_updates(node, output_format, is_complete):
+    consumer = start_copy(node, output_format)
+    if is_complete:
+        consumer.drain(node)
+    node.execute("ALTER TABLE items ADD constant int DEFAULT 7")
+    consumer.poll(node)
+    node.execute("""
+        ALTER TABLE items ADD stable int DEFAULT extract(epoch FROM now()) % 1000;
+        UPDATE items SET id = id + 1000 WHERE id IN (1, 23, 50);
+        DELETE FROM items WHERE id IN (2, 22, 51)""")
+    consumer.drain(node)
+    consumer.check_tables(node, "items")
+    assert not consumer.list_events("T") and get_progress(node) == ("done", 0)
+
+
+@pytest.mark.parametrize("statement, query, is_restarted", [
+    ("ALTER TABLE items REPLICA IDENTITY FULL, ADD added int DEFAULT 7", "TABLE items", True),
+    ("ALTER TABLE items ADD added int DEFAULT 7; ALTER TABLE items REPLICA IDENTITY NOTHING",
+     "TABLE items", True),
+    ("ALTER PUBLICATION published SET TABLE items (id, amount, body);"
+     "ALTER TABLE items ADD added int DEFAULT 7", "SELECT id, NULL added FROM items", False)])
+def test_added_column_without_updates(node, statement, query, is_restarted):
+    consumer = start_copy(node)
+    node.execute(statement)
+    consumer.drain(node)
+    consumer.check_tables(node, ("items", query))
+    assert list_truncated_tables(consumer) == ["items"] * is_restarted
+    assert not consumer.list_events("U")
 
 
 def test_action_that_another_row_filter_had_restarts_the_copy(node):

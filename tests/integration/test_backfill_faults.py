@@ -38,6 +38,7 @@ STATEMENTS = {
     # It exceeds transaction_spill_threshold.
     "UPDATE items SET amount = amount + 1; UPDATE parts SET amount = {a}": 3,
     "ALTER TABLE parts ALTER amount TYPE bigint USING amount + 1": 1,
+    "ALTER TABLE parts DROP IF EXISTS added, ADD added int DEFAULT {a}": 1,
     "ALTER TABLE keyless ALTER amount TYPE int USING amount % 150 + 1": 1,
     "TRUNCATE keyless; INSERT INTO keyless SELECT id / 4 FROM items": 1,
     "ALTER PUBLICATION published DROP TABLE parts; UPDATE parts SET amount = 0 WHERE id < {a};"

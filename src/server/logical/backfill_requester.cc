@@ -23,6 +23,7 @@ constexpr size_t kMaxChunkSize = size_t{1} << 20;
 constexpr size_t kInjectedChunkRowCount = 8;
 
 // Rows can enter the range before its record is logged, most of all at the end of a large table.
+// More than these end the chunk early, and the requests that follow it are then ignored.
 constexpr size_t kSpareLsnCount = 1024;
 constexpr size_t kLastChunkSpareLsnCount = size_t{64} << 10;
 
@@ -64,13 +65,13 @@ void BackfillRequester::check_selection() const {
   }
 }
 
-bool BackfillRequester::submit_requests(Lsn tracked_lsn, bool is_peek) {
+bool BackfillRequester::submit_requests(Lsn tracked_lsn) {
   if (!earlier_request_lsn_) {
     earlier_request_lsn_ = acquisition_.get_last_backfill_lsn();
   }
   bool has_submitted = false;
   while (tracked_lsn >= *earlier_request_lsn_ && is_request_due()) {
-    std::optional<Request> request = plan_request(is_peek);
+    std::optional<Request> request = plan_request();
     if (!request) {
       break;
     }
@@ -102,7 +103,7 @@ bool BackfillRequester::is_request_due() {
           database_.get_applied_watermark().get_lsn() >= submission_lsn_ + kWalSizePerRequest);
 }
 
-std::optional<BackfillRequester::Request> BackfillRequester::plan_request(bool is_peek) {
+std::optional<BackfillRequester::Request> BackfillRequester::plan_request() {
   const slot::BackfillState& state = tracker_.get_state();
   if (state.mode == BackfillMode::kWaiting) {
     return Request{{.action = BackfillAction::kStart, .selection = selection_}};
@@ -122,19 +123,15 @@ std::optional<BackfillRequester::Request> BackfillRequester::plan_request(bool i
                                 .table_oid = oid,
                                 .storage_id = table->storage_id,
                                 .first_key = first_key};
-    double fill_ratio = 0;
     // On an ordinary slot, a resync also covers tables for which the stream sends nothing.
     if (decoding::TableSelection(selection_, *snapshot->catalog).contains(*table)) {
       // A logged chunk would block the slot even after its table is dropped or deselected.
       sql::Authorizer(*snapshot->catalog, role_oid_)
           .check_relation_access(oid, sql::privilege::kSelect);
-      fill_ratio = limit_chunk(chunk, *snapshot, *table);
     } else if (state.mode == BackfillMode::kAutomatic) {
       continue;
-    } else if (is_peek) {
-      // The slot's consumer may select the table, and would get all of it as one chunk.
-      fill_ratio = limit_chunk(chunk, *snapshot, *table);
     }
+    const double fill_ratio = limit_chunk(chunk, *snapshot, *table);
     table_oid_ = oid;
     end_key_ = chunk.end_key;
     return Request{std::move(chunk), fill_ratio};

@@ -28,7 +28,7 @@ class BackfillRequester {
   // Submits the requests that are due when the tracker has the records up to `tracked_lsn`, and
   // does not wait for them. Returns false if there were none. Throws 42501 if the role may not read
   // the next chunk.
-  bool submit_requests(Lsn tracked_lsn, bool is_peek);
+  bool submit_requests(Lsn tracked_lsn);
 
   // Throws 22023 if the slot has another selection than the stream.
   void check_selection() const;
@@ -40,7 +40,7 @@ class BackfillRequester {
   };
 
   bool is_request_due();
-  std::optional<Request> plan_request(bool is_peek);
+  std::optional<Request> plan_request();
   double limit_chunk(slot::BackfillRequest& chunk, const transaction::Snapshot& snapshot,
                      const catalog::Table& table);
 

@@ -2,6 +2,7 @@
 
 #include "common/history_epoch.h"
 #include "common/log.h"
+#include "decoding/backfill_rows.h"
 #include "node/node.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
@@ -44,6 +45,38 @@ void check_lsn_is_applied(node::Node& node, Lsn start_lsn) {
   }
 }
 
+decoding::DecoderEnvironment make_environment(Session& session, const slot::Slot& slot, DecodingMemory& memory, decoding::BackfillTracker& backfill, uint64_t message_format_id = 0) {
+  const auto format_default = [&session](const catalog::Catalog& catalog,
+                                         const catalog::Column& column) {
+    sql::DisplayOptions options = sql::make_display_options(catalog, session);
+    options.format_options.object_names = nullptr;  // A stream has no transaction.
+    return sql::display_default(column, options);
+  };
+  const transaction::Database& database = session.get_node().get_database();
+  const auto check_select_privilege = [&database, role_oid = session.get_role_oid()](
+                                          const catalog::Catalog& catalog,
+                                          const catalog::Table& table) {
+    const catalog::CatalogPtr newest = database.get_catalog();
+    sql::Authorizer(newest->find_table(table.oid) != nullptr ? *newest : catalog, newest, role_oid)
+        .check_relation_access(table.oid, sql::privilege::kSelect);
+  };
+  return {.format_options = session.get_format_options(),
+          .compile_row_filter = sql::make_row_filter_compiler(session),
+          .wal = &session.get_node().get_wal(),
+          .store = &session.get_node().get_database().get_store(),
+          .is_cluster_slot = slot.scope == slot::Scope::kCluster,
+          .slot_start_lsn = slot.start_lsn,
+          .shard = slot.shard,
+          .message_format_id = message_format_id,
+          .read_limiter = &memory,
+          .spill_directory = &session.get_node().get_database().get_spill_directory(),
+          .search_path = session.get_search_path(),
+          .format_default = format_default,
+          .backfill = &backfill,
+          .get_snapshot = [&database] { return database.get_snapshot(); },
+          .check_select_privilege = check_select_privilege};
+}
+
 }  // namespace
 
 std::optional<wal::Record> SlotCursor::read_record(Lsn limit_lsn) {
@@ -71,11 +104,10 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
       start_lsn_(std::max(start_lsn, confirmed_lsn_)),
       end_lsn_(end_lsn),
       cursor_(session.get_node().get_wal(), acquisition_),
-      wal_(session.get_node().get_wal()),
       backfill_(acquisition_.get_slot(), session.get_node().get_database().get_catalog_history()),
       decoder_(session.get_node().get_database().get_catalog_history(),
                acquisition_.get_slot().plugin, options, sink,
-               make_environment(session, message_format_id)),
+               make_environment(session, acquisition_.get_slot(), cursor_.get_memory(), backfill_, message_format_id)),
       requester_(session.get_node().get_database(), acquisition_, backfill_,
                  decoding::make_selection_options(options), session.get_role_oid()) {
   // The acquire record of a cluster slot follows each LSN that any node has given to a client. For
@@ -87,40 +119,7 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
 
 bool SlotReader::request_backfill() {
   return is_copying() &&
-         requester_.submit_requests(std::max(position_.lsn, confirmed_lsn_), is_peek_);
-}
-
-decoding::DecoderEnvironment SlotReader::make_environment(Session& session,
-                                                          uint64_t message_format_id) {
-  const auto format_default = [&session](const catalog::Catalog& catalog,
-                                         const catalog::Column& column) {
-    sql::DisplayOptions options = sql::make_display_options(catalog, session);
-    options.format_options.object_names = nullptr;  // A stream has no transaction.
-    return sql::display_default(column, options);
-  };
-  const transaction::Database& database = session.get_node().get_database();
-  const auto check_select_privilege = [&database, role_oid = session.get_role_oid()](
-                                          const catalog::Catalog& catalog,
-                                          const catalog::Table& table) {
-    const catalog::CatalogPtr newest = database.get_catalog();
-    sql::Authorizer(newest->find_table(table.oid) != nullptr ? *newest : catalog, newest, role_oid)
-        .check_relation_access(table.oid, sql::privilege::kSelect);
-  };
-  return {.format_options = session.get_format_options(),
-          .compile_row_filter = sql::make_row_filter_compiler(session),
-          .wal = &session.get_node().get_wal(),
-          .store = &session.get_node().get_database().get_store(),
-          .is_cluster_slot = acquisition_.get_slot().scope == slot::Scope::kCluster,
-          .slot_start_lsn = acquisition_.get_slot().start_lsn,
-          .shard = acquisition_.get_slot().shard,
-          .message_format_id = message_format_id,
-          .read_limiter = &cursor_.get_memory(),
-          .spill_directory = &session.get_node().get_database().get_spill_directory(),
-          .search_path = session.get_search_path(),
-          .format_default = format_default,
-          .backfill = &backfill_,
-          .get_snapshot = [&database] { return database.get_snapshot(); },
-          .check_select_privilege = check_select_privilege};
+         requester_.submit_requests(std::max(position_.lsn, confirmed_lsn_));
 }
 
 std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn) {
@@ -173,7 +172,7 @@ void SlotReader::decode_record(const wal::Record& record, const auto& call_decod
     }
   } else if (record.end_lsn > confirmed_lsn_) {
     read_slot_wal(acquisition_,
-                  [&] { backfill_.skip_record(record, wal_, &cursor_.get_memory()); });
+                  [&] { decoder_.skip_delivered_record(record); });
   }
   if (record.type == wal::RecordType::kSlot) {
     requester_.check_selection();
@@ -299,6 +298,9 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
   if (target_lsn < applied.lsn || slot.backfill.is_backfill_slot() || backfill.is_copying() ||
       acquisition->get_last_backfill_lsn() > slot.confirmed_lsn) {
     SlotCursor cursor(node.get_wal(), *acquisition);
+    const decoding::DecoderEnvironment environment =
+        make_environment(session, slot, cursor.get_memory(), backfill);
+    std::optional<decoding::BackfillRows> rows;
     while (true) {
       restart_lsn = cursor.get_position().restart_lsn;
       const std::optional<wal::Record> record = cursor.read_record(applied.lsn);
@@ -307,7 +309,7 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
       }
       if (record->end_lsn > slot.confirmed_lsn) {
         read_slot_wal(*acquisition,
-                      [&] { backfill.skip_record(*record, node.get_wal(), &cursor.get_memory()); });
+                      [&] { decoding::skip_backfill_record(environment, *record, rows); });
       }
     }
   }

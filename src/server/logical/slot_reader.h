@@ -96,7 +96,6 @@ class SlotReader {
   bool has_binary_output() const { return decoder_.has_binary_output(); }
 
  private:
-  decoding::DecoderEnvironment make_environment(Session& session, uint64_t message_format_id);
   std::optional<wal::RecordType> decode_next_record(Lsn limit_lsn);
   wal::RecordType decode_batch_records();
   void decode_record(const wal::Record& record, const auto& call_decoder);
@@ -108,7 +107,6 @@ class SlotReader {
   const Lsn end_lsn_;
   SlotCursor cursor_;
   slot::SlotPosition position_ = cursor_.get_position();
-  const wal::Wal& wal_;
   decoding::BackfillTracker backfill_;
   decoding::Decoder decoder_;
   BackfillRequester requester_;
