@@ -56,8 +56,8 @@ class BackfillRows {
   std::string erased_key_;  // The old key, if the next entry is a key update.
 };
 
-// Sends nothing for `chunk`, whose record ends at `chunk_lsn`, but counts its rows, on which its end
-// depends. `rows` is kept for the later chunks of its pass.
+// Sends nothing for `chunk`, whose record ends at `chunk_lsn`, but counts its rows, on which its
+// end depends. `rows` is kept for the later chunks of its pass.
 void skip_chunk(const DecoderEnvironment& environment, const BackfillTracker::Chunk& chunk,
                 Lsn chunk_lsn, std::optional<BackfillRows>& rows);
 

@@ -101,8 +101,8 @@ bool BackfillTracker::start_backfill(const slot::SelectionOptions& selection,
 }
 
 // A request races with rewrites, resyncs and the requests of an earlier stream.
-std::optional<BackfillTracker::Chunk> BackfillTracker::apply_chunk(const slot::BackfillRequest& request,
-                                  const catalog::Catalog& catalog) {
+std::optional<BackfillTracker::Chunk> BackfillTracker::apply_chunk(
+    const slot::BackfillRequest& request, const catalog::Catalog& catalog) {
   const TableCopy* copy = find_copy(request.table_oid);
   if (copy == nullptr || copy->is_deselected || copy->next_key != request.first_key ||
       catalog.find_table(request.table_oid)->storage_id != request.storage_id) {
@@ -172,11 +172,12 @@ void BackfillTracker::refresh_rows(const TableSelection& selection, const catalo
   if (!selection.can_update_rows(table, old_table)) {
     restarted_oids_.insert(table.oid);
   } else if (has_added_values) {
-    set_copy(table.oid,
-             TableCopy{.stale_end_key = copy != nullptr
-                                            ? std::max(copy->next_key, copy->stale_end_key)
-                                            : storage::get_prefix_end(
-                                                  transaction::make_storage_prefix(table.storage_id))});
+    set_copy(
+        table.oid,
+        TableCopy{.stale_end_key = copy != nullptr
+                                       ? std::max(copy->next_key, copy->stale_end_key)
+                                       : storage::get_prefix_end(
+                                             transaction::make_storage_prefix(table.storage_id))});
   }
 }
 
@@ -213,7 +214,7 @@ std::vector<Oid> BackfillTracker::finish_transaction(const catalog::Catalog& cat
 }
 
 void BackfillTracker::skip_transaction(const wal::Record& record, const wal::Wal& wal,
-                                  wal::ReadLimiter* limiter) {
+                                       wal::ReadLimiter* limiter) {
   if (state_.mode == BackfillMode::kNone || transaction::read_commit_header(record).xid == 0) {
     return;
   }

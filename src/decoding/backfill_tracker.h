@@ -81,7 +81,8 @@ class BackfillTracker {
   };
 
   bool start_backfill(const slot::SelectionOptions& selection, const catalog::Catalog& catalog);
-  std::optional<Chunk> apply_chunk(const slot::BackfillRequest& request, const catalog::Catalog& catalog);
+  std::optional<Chunk> apply_chunk(const slot::BackfillRequest& request,
+                                   const catalog::Catalog& catalog);
   void compare_table(Oid table_oid, const TableSelection& old_selection,
                      const catalog::Table* old_table, const TableSelection& selection,
                      const catalog::Table* table);

@@ -80,7 +80,8 @@ bool BackfillWriter::write_rows() {
     }
     const std::string_view key = iterator_->get_key();
     size += key.size();
-    if (state_.environment.shard.contains_row(key)) {
+    if (const slot::Shard shard = state_.environment.shard;
+        !shard.is_set() || shard.contains_hash(slot::hash_row_key(key))) {
       if (!state_.is_dry_run && !std::exchange(has_begun_, true)) {
         plugin_.begin_transaction();
       }

@@ -120,6 +120,7 @@ class Decoder::Implementation {
     const std::span<const SharedBatch::Record> records = batch.get_records();
     for (; index < records.size(); ++index) {
       const SharedBatch::Record& record = records[index];
+      is_next_record_shared_ = record.kind == SharedBatch::RecordKind::kRowChanges;
       if (record.kind == SharedBatch::RecordKind::kOther ||
           (record.kind == SharedBatch::RecordKind::kRowChanges &&
            (has_selected_change(batch, record) || sends_empty_transactions))) {
@@ -128,6 +129,8 @@ class Decoder::Implementation {
     }
     return index;
   }
+
+  bool is_next_record_shared() const { return is_next_record_shared_; }
 
   // It needs no dry run, because skip_records has evaluated the row filters.
   void decode_shared_transaction(const SharedBatch& batch, const SharedBatch::Record& record) {
@@ -140,7 +143,7 @@ class Decoder::Implementation {
     begin_transaction();
     for (const SharedBatch::Change& shared : list_shared_changes(batch, record)) {
       if (RowChange change{get_change_kind(shared.entry), *shared.table};
-          select_rows(change, shared.entry, shared.erased_key) != RowSelection::kNone) {
+          select_shared_rows(change, shared) != RowSelection::kNone) {
         load_shared_rows(change, batch, shared);
         start_output().write_row_change(change);
       }
@@ -267,12 +270,19 @@ class Decoder::Implementation {
                                                      : batch.get_changes(record);
   }
 
-  // Evaluates every row filter, so that an error precedes the transaction's output.
+  // Evaluates every row filter, so that an error precedes the transaction's output. External values
+  // are read in bounded steps instead, so it leaves their transaction to decode_transaction.
   bool has_selected_change(const SharedBatch& batch, const SharedBatch::Record& record) {
     bool is_selected = false;
     for (const SharedBatch::Change& shared : list_shared_changes(batch, record)) {
       RowChange change{get_change_kind(shared.entry), *shared.table};
-      const RowSelection selection = select_rows(change, shared.entry, shared.erased_key);
+      const RowSelection selection = select_shared_rows(change, shared);
+      if (selection != RowSelection::kNone && batch.find_rows(shared) == nullptr &&
+          (types::has_value_references(shared.entry.value) ||
+           types::has_value_references(shared.entry.old_row))) {
+        is_next_record_shared_ = false;
+        return true;
+      }
       if (selection == RowSelection::kFiltered) {
         load_shared_rows(change, batch, shared);
         is_selected |= plugin_->is_change_selected(change);
@@ -286,21 +296,31 @@ class Decoder::Implementation {
                         const SharedBatch::Change& shared) {
     runtime::yield_if_due();
     state_.change_lsn = shared.lsn;
+    // The other streams of a shard's node are usually other shards, which need other rows.
     const SharedBatch::Rows* rows = change.is_split_update ? nullptr : batch.find_rows(shared);
     if (rows == nullptr) {
       decode_rows(change, shared.entry, rows_);
-      rows = change.is_split_update ? nullptr : batch.add_rows(shared, rows_);
+      rows = shard_.is_set() ? nullptr : batch.add_rows(shared, rows_);
     }
     assign_rows(change, rows != nullptr ? *rows : rows_);
     change.batch = rows != nullptr ? &batch : nullptr;
     change.shared_change = &shared;
   }
 
+  RowSelection select_shared_rows(RowChange& change, const SharedBatch::Change& shared) {
+    if (shared.entry.type == EntryType::kKeyUpdate) {
+      return select_rows(change, shared.entry, shared.erased_key);
+    }
+    return shard_.contains_hash(shared.key_hash) ? plugin_->get_row_selection(change.table)
+                                                 : RowSelection::kNone;
+  }
+
   // Decides by the table and the keys alone, and can change the kind of `change`.
   RowSelection select_rows(RowChange& change, const Entry& entry, std::string_view erased_key) {
     if (shard_.is_set()) {
-      if (!restrict_change(change, entry, erased_key,
-                           [&](std::string_view key) { return shard_.contains_row(key); })) {
+      if (!restrict_change(change, entry, erased_key, [&](std::string_view key) {
+            return shard_.contains_hash(slot::hash_row_key(key));
+          })) {
         return RowSelection::kNone;
       }
       change.is_split_update = change.kind != get_change_kind(entry);
@@ -523,6 +543,7 @@ class Decoder::Implementation {
   std::optional<transaction::CommitRecordReader> remaining_entries_;
   bool uses_recorded_publications_ = false;  // In the current transaction.
   bool omits_changes_ = false;               // Of the current transaction.
+  bool is_next_record_shared_ = false;       // The one at which skip_records has stopped.
   bool has_begun_ = false;                   // The plugin has the current transaction's begin.
 
   // A stream must not end inside a transaction, so a second decoder first evaluates the row
@@ -565,7 +586,7 @@ size_t Decoder::skip_records(const SharedBatch& batch, size_t index) {
 
 void Decoder::decode_record(const SharedBatch& batch, size_t index) {
   const SharedBatch::Record& record = batch.get_records()[index];
-  if (record.kind == SharedBatch::RecordKind::kRowChanges) {
+  if (implementation_->is_next_record_shared()) {
     implementation_->decode_shared_transaction(batch, record);
   } else {
     decode_record(record.contents);

@@ -4,7 +4,6 @@
 
 #include "slot/command.h"
 #include "transaction/subscription_keys.h"
-#include "types/row_codec.h"
 
 namespace walshift::decoding {
 namespace {
@@ -14,6 +13,8 @@ using wal::RecordType;
 
 // The search for a message is linear, and a change has one for each column list and format.
 constexpr size_t kMaxMessageCount = 8;
+
+constexpr size_t kTypicalRecordSize = 200;
 
 bool is_ignored(const wal::Record& record) {
   return record.type == RecordType::kSequence || record.type == RecordType::kTime ||
@@ -30,6 +31,9 @@ SharedBatch::SharedBatch(const wal::Batch& records, const catalog::History& hist
       memory_(std::move(memory)),
       totals_(1) {
   const bool has_one_catalog = history.get_catalog_at(records.get_end_lsn()) == catalog_;
+  records_.reserve(bytes_.size() / kTypicalRecordSize + 1);
+  totals_.reserve(records_.capacity() + 1);
+  changes_.reserve(2 * records_.capacity());
   for (wal::RecordIterator iterator(bytes_, records.start_lsn);
        const std::optional<wal::Record> contents = iterator.read_record();) {
     wal::check_record_type(*contents);
@@ -89,11 +93,10 @@ SharedBatch::RecordKind SharedBatch::parse_transaction(Record& record) {
       case EntryType::kKeyUpdate:
       case EntryType::kDelete: {
         const catalog::Table* table = catalog_->find_table(entry->table_oid);
-        if (table == nullptr || types::has_value_references(entry->value) ||
-            types::has_value_references(entry->old_row)) {
+        if (table == nullptr) {
           return RecordKind::kOther;
         }
-        changes_.push_back({table, lsn, *entry, erased_key});
+        changes_.push_back({table, lsn, slot::hash_row_key(entry->key), *entry, erased_key});
         ++record.change_count;
         break;
       }

@@ -23,13 +23,13 @@ struct SharedBatchMemory {
 
 // Consecutive WAL records that the streams of a node read together. It is parsed once, and keeps
 // what the first stream derives from it for the others: decoded rows, messages, and the output of
-// whole ranges (journal/shared-decoding.md). Streams never wait for each other, so those that miss
-// at the same time each do the work. Thread-safe.
+// whole ranges (journal/shared-decoding.md). Streams that miss the same result at the same time
+// each compute it. Thread-safe.
 class SharedBatch {
  public:
   enum class RecordKind : uint8_t {
     kIgnored,     // No stream has output for it, or a state that depends on it.
-    kRowChanges,  // A transaction with only row changes of inline values, under get_catalog().
+    kRowChanges,  // A transaction with only row changes, under get_catalog().
     kOther,
   };
 
@@ -50,6 +50,7 @@ class SharedBatch {
   struct Change {
     const catalog::Table* table;
     Lsn lsn;
+    uint64_t key_hash;  // From slot::hash_row_key.
     transaction::Entry entry;
     std::string_view erased_key;  // The old key of a key update.
   };

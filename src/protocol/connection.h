@@ -118,6 +118,14 @@ class Connection {
   // Sends what the socket accepts without waiting. Returns true if nothing remains.
   bool try_flush();
 
+  // Returns how many of `bytes` it has sent without a copy or a wait: none with TLS or while the
+  // output buffer has any.
+  size_t try_write_unbuffered(std::string_view bytes) {
+    return tls_ == nullptr && !flush_callback_ && get_unsent_size() == 0
+               ? transport_->try_write(bytes)
+               : 0;
+  }
+
   // If the transport needs a probe, sends a ParameterStatus without news ahead of the output
   // buffer, which a closed client answers with a reset. The flushed output must end with a whole
   // message. Never waits, and may be called during a wait of another method.

@@ -25,8 +25,8 @@ using SelectionOptions = std::map<std::string, std::string>;
 struct TableCopy {
   std::string next_key;  // The consumer has the rows with lower keys. Empty before the first chunk.
   bool is_deselected = false;  // The table has left the selection, and the consumer has stale rows.
-  // The consumer also has the rows from next_key up to this one, but without the default of an added
-  // column. Chunks send them as updates.
+  // The consumer also has the rows from next_key up to this one, but without the default of an
+  // added column. Chunks send them as updates.
   std::string stale_end_key;
 
   bool operator==(const TableCopy&) const = default;
@@ -58,7 +58,8 @@ struct BackfillRequest {
   uint32_t storage_id = 0;
   std::string first_key;  // Empty for the start of the table.
   std::string end_key;    // Exclusive. Empty for the end of the table.
-  std::string padding;    // Has a byte, and so an LSN, for each row. The chunk ends before any others.
+  std::string
+      padding;  // Has a byte, and so an LSN, for each row. The chunk ends before any others.
 
   auto get_fields() {
     return std::tie(action, slot_create_lsn, selection, table_oid, storage_id, first_key, end_key,

@@ -8,18 +8,13 @@
 
 namespace walshift::slot {
 
-uint32_t compute_shard_index(std::string_view encoded_key, uint32_t shard_count) {
-  return static_cast<uint32_t>(compute_checksum(encoded_key) % shard_count);
-}
+uint64_t hash_key(std::string_view encoded_key) { return compute_checksum(encoded_key); }
 
 // The hash omits the storage id, which a rewrite changes and which differs between tables.
-bool Shard::contains_row(std::string_view row_key) const {
-  if (!is_set()) {
-    return true;
-  }
+uint64_t hash_row_key(std::string_view row_key) {
   ByteReader reader(row_key);
   reader.read_varint();
-  return compute_shard_index(reader.get_remaining(), count) == index;
+  return hash_key(reader.get_remaining());
 }
 
 Shard parse_shard(std::string_view text) {

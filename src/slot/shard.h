@@ -17,8 +17,7 @@ struct Shard {
 
   bool is_set() const { return count != 0; }
 
-  // `row_key` is a key of the store, with its storage id.
-  bool contains_row(std::string_view row_key) const;
+  bool contains_hash(uint64_t key_hash) const { return !is_set() || key_hash % count == index; }
 
   // True if each row of `other` is in this shard.
   bool contains_shard(const Shard& other) const {
@@ -32,7 +31,10 @@ struct Shard {
 
 // `encoded_key` is a primary key or row id in the encoding of types/key_codec.h. Stored slots
 // depend on this exact function.
-uint32_t compute_shard_index(std::string_view encoded_key, uint32_t shard_count);
+uint64_t hash_key(std::string_view encoded_key);
+
+// The same for a key of the store, which starts with a storage id.
+uint64_t hash_row_key(std::string_view row_key);
 
 // Accepts "INDEX/COUNT", and an empty text for no shard. Throws 22023.
 Shard parse_shard(std::string_view text);

@@ -1,11 +1,15 @@
 #include "server/logical/batch_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "common/memory_budget.h"
 #include "common/mutex.h"
+#include "runtime/wait.h"
 #include "wal/wal.h"
 
 namespace walshift::server {
@@ -19,7 +23,7 @@ constexpr Lsn kPrivateReadSize = 256 << 10;
 
 constexpr size_t kMemoryBudgetDivisor = 32;
 // A batch with its rows, messages and output has about this many times the size of its WAL.
-constexpr size_t kExpansionFactor = 8;
+constexpr size_t kExpansionFactor = 12;
 
 }  // namespace
 
@@ -83,6 +87,8 @@ struct BatchCache::SharedState {
   Mutex mutex;
   std::map<Lsn, BatchPtr> batches GUARDED_BY(mutex);  // By end LSN.
   size_t retained_count GUARDED_BY(mutex) = 0;        // After the last eviction.
+  std::set<Lsn> loading_lsns GUARDED_BY(mutex);  // The starts of the batches that are being read.
+  runtime::WaitQueue load_ended GUARDED_BY(mutex);
   MemoryReservation reservation GUARDED_BY(mutex);
   std::vector<const std::atomic<Lsn>*> positions GUARDED_BY(mutex);  // Of all handles.
   TimePoint round_time GUARDED_BY(mutex);
@@ -126,6 +132,9 @@ Lsn BatchCache::get_round_limit(TimePoint round_time, Lsn applied_lsn) {
 
 BatchPtr BatchCache::load_batch(Lsn lsn, Lsn limit_lsn) {
   UniqueLock lock(shared_->mutex);
+  // The streams of a node wake together, and would each read and parse the same records.
+  shared_->load_ended.wait_until(
+      lock, [&]() REQUIRES(shared_->mutex) { return !shared_->loading_lsns.contains(lsn); });
   if (BatchPtr batch = shared_->find_batch(lsn, limit_lsn)) {
     next_lsn_ = batch->get_end_lsn();
     return batch;
@@ -140,7 +149,14 @@ BatchPtr BatchCache::load_batch(Lsn lsn, Lsn limit_lsn) {
     return nullptr;
   }
   next_lsn_ = lsn;
+  shared_->loading_lsns.insert(lsn);
   lock.unlock();
+  std::vector<BatchPtr> evicted;
+  const absl::Cleanup end_load = [&] {
+    const LockGuard guard(shared_->mutex);
+    shared_->loading_lsns.erase(lsn);
+    shared_->load_ended.notify_all();
+  };
 
   const wal::Batch records = wal_.read_batch(lsn, limit_lsn, kBatchSize, kMaxRecordSize);
   if (records.bytes.empty() || records.bytes.size() > kMaxRecordSize) {
@@ -148,19 +164,14 @@ BatchPtr BatchCache::load_batch(Lsn lsn, Lsn limit_lsn) {
   }
   const auto added =
       std::make_shared<const decoding::SharedBatch>(records, history_, shared_->memory);
-  std::vector<BatchPtr> evicted;
-  lock.lock();
-  BatchPtr batch = shared_->find_batch(lsn, limit_lsn);  // Another stream can have been faster.
-  if (!batch) {
-    batch = added;
-    if (added->get_end_lsn() <= limit_lsn) {
-      shared_->batches.emplace(added->get_end_lsn(), added);
-      evicted = shared_->evict_batches();
-    }
+  const LockGuard guard(shared_->mutex);
+  // A stream that started at another LSN can have added some of these records.
+  if (!shared_->find_batch(lsn, limit_lsn) && added->get_end_lsn() <= limit_lsn) {
+    shared_->batches.emplace(added->get_end_lsn(), added);
+    evicted = shared_->evict_batches();
   }
-  next_lsn_ = batch->get_end_lsn();
-  lock.unlock();
-  return batch;
+  next_lsn_ = added->get_end_lsn();
+  return added;
 }
 
 }  // namespace walshift::server

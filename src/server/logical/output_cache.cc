@@ -10,9 +10,6 @@ namespace {
 
 constexpr size_t kMaxOutputSize = 256 << 10;
 
-// The messages contain their send time, from which clients compute their lag.
-constexpr Duration kMaxOutputAge = 100ms;
-
 }  // namespace
 
 std::shared_ptr<const uint64_t> intern_format(const std::vector<std::string>& description) {
@@ -26,14 +23,6 @@ std::shared_ptr<const uint64_t> intern_format(const std::vector<std::string>& de
     ids[description] = id = std::make_shared<const uint64_t>(++last_id);
   }
   return id;
-}
-
-std::shared_ptr<const OutputCache::Output> OutputCache::find_output(
-    const decoding::SharedBatch& batch, size_t index, WallTime now) const {
-  std::shared_ptr<const Output> output = batch.find_output(*format_id_, index);
-  return output && (output->bytes.empty() || (now - output->send_time) * 1us <= kMaxOutputAge)
-             ? output
-             : nullptr;
 }
 
 void OutputCache::start_recording(std::shared_ptr<const decoding::SharedBatch> batch, size_t index,

@@ -27,9 +27,11 @@ class OutputCache {
 
   bool has_other_streams() const { return format_id_.use_count() > 1; }
 
-  // Returns null or a recent output that starts at the record `index`.
-  std::shared_ptr<const Output> find_output(const decoding::SharedBatch& batch, size_t index,
-                                            WallTime now) const;
+  // Returns null or the output that starts at the record `index`.
+  std::shared_ptr<const Output> find_output(const decoding::SharedBatch& batch,
+                                            size_t index) const {
+    return batch.find_output(*format_id_, index);
+  }
 
   void start_recording(std::shared_ptr<const decoding::SharedBatch> batch, size_t index,
                        WallTime send_time);

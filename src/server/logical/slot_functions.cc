@@ -88,7 +88,7 @@ Value compute_shard(const FunctionCall& call) {
   for (size_t index = 1; index < call.arguments.size(); ++index) {
     types::append_key(key, call[index], call.argument_types[index].oid);
   }
-  return Value::from_integer(slot::compute_shard_index(key, static_cast<uint32_t>(shard_count)));
+  return Value::from_integer(static_cast<int64_t>(slot::hash_key(key) % shard_count));
 }
 
 Row reject_physical_slot(const FunctionCall&) { throw_unsupported("a physical replication slot"); }

@@ -45,7 +45,10 @@ void check_lsn_is_applied(node::Node& node, Lsn start_lsn) {
   }
 }
 
-decoding::DecoderEnvironment make_environment(Session& session, const slot::Slot& slot, DecodingMemory& memory, decoding::BackfillTracker& backfill, uint64_t message_format_id = 0) {
+decoding::DecoderEnvironment make_environment(Session& session, const slot::Slot& slot,
+                                              DecodingMemory& memory,
+                                              decoding::BackfillTracker& backfill,
+                                              uint64_t message_format_id = 0) {
   const auto format_default = [&session](const catalog::Catalog& catalog,
                                          const catalog::Column& column) {
     sql::DisplayOptions options = sql::make_display_options(catalog, session);
@@ -107,7 +110,8 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
       backfill_(acquisition_.get_slot(), session.get_node().get_database().get_catalog_history()),
       decoder_(session.get_node().get_database().get_catalog_history(),
                acquisition_.get_slot().plugin, options, sink,
-               make_environment(session, acquisition_.get_slot(), cursor_.get_memory(), backfill_, message_format_id)),
+               make_environment(session, acquisition_.get_slot(), cursor_.get_memory(), backfill_,
+                                message_format_id)),
       requester_(session.get_node().get_database(), acquisition_, backfill_,
                  decoding::make_selection_options(options), session.get_role_oid()) {
   // The acquire record of a cluster slot follows each LSN that any node has given to a client. For
@@ -118,8 +122,7 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
 }
 
 bool SlotReader::request_backfill() {
-  return is_copying() &&
-         requester_.submit_requests(std::max(position_.lsn, confirmed_lsn_));
+  return is_copying() && requester_.submit_requests(std::max(position_.lsn, confirmed_lsn_));
 }
 
 std::optional<wal::RecordType> SlotReader::decode_step(Lsn limit_lsn) {
@@ -171,8 +174,7 @@ void SlotReader::decode_record(const wal::Record& record, const auto& call_decod
       acquisition_.retain_wal(position_.restart_lsn);
     }
   } else if (record.end_lsn > confirmed_lsn_) {
-    read_slot_wal(acquisition_,
-                  [&] { decoder_.skip_delivered_record(record); });
+    read_slot_wal(acquisition_, [&] { decoder_.skip_delivered_record(record); });
   }
   if (record.type == wal::RecordType::kSlot) {
     requester_.check_selection();

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <cstring>
 #include <deque>
 
 #include "node/node.h"
@@ -57,7 +58,31 @@ constexpr Duration kMaxSendInterval = 50ms;
 constexpr size_t kMaxFinalOutputSize = 64 << 20;
 constexpr Duration kFinalOutputTimeout = 2s;
 
+// Clients compute their lag from the send time of a message, which shared output contains.
+constexpr Duration kMaxSendTimeError = 100ms;
+
 std::atomic<int> stream_count = 0;
+
+// The CopyData and XLogData headers. The numbers are big-endian.
+struct [[gnu::packed]] DataHeader {
+  BackendType type = BackendType::kCopyData;
+  uint32_t size = 0;
+  char data_type = kXLogData;
+  uint64_t start_lsn = 0;
+  uint64_t end_lsn = 0;
+  uint64_t send_time = 0;
+};
+
+std::string replace_send_times(std::string messages, WallTime send_time) {
+  DataHeader header;
+  for (size_t offset = 0; offset < messages.size();
+       offset += sizeof(header.type) + swap_bytes(header.size)) {
+    std::memcpy(&header, &messages[offset], sizeof(header));
+    header.send_time = swap_bytes<uint64_t>(send_time);
+    std::memcpy(&messages[offset], &header, sizeof(header));
+  }
+  return messages;
+}
 
 bool is_termination(const Error& error) { return error.get_state() == sql_state::kAdminShutdown; }
 
@@ -214,17 +239,11 @@ class WalSender final : private decoding::MessageSink {
   void write_header(Lsn lsn, size_t size) {
     last_message_position_ = reader_.get_lsn();
     has_transaction_output_ = true;
-    const struct [[gnu::packed]] {
-      BackendType type;
-      uint32_t size;
-      char data_type;
-      uint64_t start_lsn, end_lsn, send_time;
-    } header = {BackendType::kCopyData,
-                swap_bytes<uint32_t>(sizeof(header) - sizeof(header.type) + size),
-                kXLogData,
-                swap_bytes(lsn),
-                swap_bytes(lsn),
-                swap_bytes<uint64_t>(batch_time_)};
+    const DataHeader header{
+        .size = swap_bytes<uint32_t>(sizeof(header) - sizeof(header.type) + size),
+        .start_lsn = swap_bytes(lsn),
+        .end_lsn = swap_bytes(lsn),
+        .send_time = swap_bytes<uint64_t>(batch_time_)};
     const std::string_view bytes(reinterpret_cast<const char*>(&header), sizeof(header));
     output_.get_buffer() += bytes;
     output_cache_.record_bytes(bytes);
@@ -366,8 +385,9 @@ class WalSender final : private decoding::MessageSink {
     const Lsn batch_end_lsn = reader_.get_lsn() + kBatchSize;
     output_end_lsn_ = kInvalidLsn;
     // A stream that stopped inside a shared batch would split the output that others reuse.
-    while (decode_step(limit_lsn) && !output_.is_backlogged() &&
-           (reader_.get_lsn() < batch_end_lsn || output_cache_.is_recording())) {
+    while (decode_step(limit_lsn) &&
+           (output_cache_.is_recording() ||
+            (reader_.get_lsn() < batch_end_lsn && !output_.is_backlogged()))) {
     }
     output_cache_.finish_recording();
     status_.sent_lsn = reader_.get_lsn();
@@ -381,7 +401,7 @@ class WalSender final : private decoding::MessageSink {
   bool decode_step(Lsn limit_lsn) {
     if (const auto& batch = reader_.enter_batch(batch_cache_, limit_lsn);
         batch && !output_cache_.is_recording() && output_cache_.has_other_streams()) {
-      const auto output = output_cache_.find_output(*batch, reader_.get_batch_index(), batch_time_);
+      const auto output = output_cache_.find_output(*batch, reader_.get_batch_index());
       if (output && reader_.get_decoder().can_reuse_output(output->dependencies)) {
         write_shared_output(*output,
                             batch->get_records()[output->last_message_index].contents.start_lsn);
@@ -407,7 +427,11 @@ class WalSender final : private decoding::MessageSink {
     runtime::yield_after_long_step();
     if (!output.bytes.empty()) {
       acquisition_.check_validity();
-      write_message_end(output.bytes);
+      if ((batch_time_ - output.send_time) * 1us <= kMaxSendTimeError) {
+        write_message_end(output.bytes);
+      } else {
+        write_message_end(replace_send_times(output.bytes, batch_time_));
+      }
       has_transaction_output_ = true;
       finish_step(reader_.skip_records(output.last_message_index + 1), last_record_lsn);
     }
@@ -419,8 +443,11 @@ class WalSender final : private decoding::MessageSink {
   void finish_step(wal::RecordType type, Lsn record_start_lsn) {
     has_unreported_transaction_ |=
         type == wal::RecordType::kRichTransaction || type == wal::RecordType::kCommit;
-    queued_record_lsn_ =
-        output_.is_backlogged() ? std::min(queued_record_lsn_, record_start_lsn) : kMaxLsn;
+    if (!output_.is_backlogged()) {
+      queued_record_lsn_ = kMaxLsn;
+    } else if (has_transaction_output_) {
+      queued_record_lsn_ = record_start_lsn;
+    }
     output_end_lsn_ = has_transaction_output_ ? reader_.get_lsn() : output_end_lsn_;
     update_restart_points(record_start_lsn);
   }
@@ -575,7 +602,7 @@ class WalSender final : private decoding::MessageSink {
   const runtime::Watermark& applied_watermark_;
   size_t buffer_size_ = DecodingMemory::get_buffer_size();
   bool is_inside_message_ = false;
-  Lsn queued_record_lsn_ = kMaxLsn;  // The start of a decoded record whose output is not all sent.
+  Lsn queued_record_lsn_ = kMaxLsn;  // The start of the last record with output, if that is queued.
   uint64_t node_settings_version_ = 0;
   Duration timeout_;  // Zero disables it.
   node::SlotService::Acquisition acquisition_;

@@ -3,6 +3,9 @@
 namespace walshift::server {
 
 void QueuedOutput::write_bytes(std::string_view bytes, size_t buffer_size) {
+  if (bytes.size() >= buffer_size && !is_backlogged_ && try_flush()) {
+    bytes.remove_prefix(connection_.try_write_unbuffered(bytes));
+  }
   for (size_t offset = 0; offset < bytes.size(); offset += buffer_size) {
     const std::string_view block = bytes.substr(offset, buffer_size);
     if (is_backlogged_ && tail_.empty() && block.size() == buffer_size) {
