@@ -17,10 +17,22 @@ constexpr Duration kThreadRetryInterval = 100ms;
 // A batch counts as stalled when one step has taken this long.
 constexpr Duration kStallTimeout = 200us;
 
+// A longer cycle counts as this long, so that one session that was idle cannot dominate the mean.
+constexpr Duration kMaxCycleTime = 8ms;
+constexpr int kCycleSampleCount = 128;
+
+// Below this mean cycle time, the polling thread spins for kSpinTime after a job before it blocks.
+// In a virtual machine, sleeping and waking cost about as much CPU time, and delay the next job.
+constexpr Duration kMaxCycleTimeForSpin = 1ms;
+constexpr Duration kSpinTime = 200us;
+
 // Returns the number of ready jobs above which another thread is woken. It grows quadratically,
 // because a group commit readies hundreds of short jobs. The watchdog adds threads for long ones.
-size_t get_max_backlog(size_t awake_count) {
-  return awake_count * std::max<size_t>(8, 2 * awake_count);
+// It is lower for sessions with a short `cycle_time`, whose rate a wait in the queue would limit.
+size_t get_max_backlog(size_t awake_count, Duration cycle_time) {
+  const auto unit_count = static_cast<size_t>(cycle_time / 250us);
+  return awake_count *
+         std::clamp<size_t>(unit_count * unit_count, 1, std::max<size_t>(8, 2 * awake_count));
 }
 
 }  // namespace
@@ -65,7 +77,8 @@ class SCOPED_CAPABILITY Scheduler::Guard {
   bool should_interrupt_poll_ = false;
 };
 
-Scheduler::Scheduler(std::string thread_name) : thread_name_(std::move(thread_name)) {}
+Scheduler::Scheduler(std::string thread_name)
+    : thread_name_(std::move(thread_name)), cycle_time_(kMaxCycleTime) {}
 
 Scheduler::~Scheduler() {
   while (jobs_.get_size() > 0) {
@@ -156,22 +169,30 @@ void Scheduler::run_thread(bool is_watchdog) {
     is_watchdog_starting_ = false;
   }
   Batch batch;
+  TimePoint spin_deadline;
   while (!is_stopping_ || get_job_count() > 0 || batch.pending_mask != 0) {
     const TimePoint now = get_monotonic_time();
     batch.step_start_time.store(now, std::memory_order_relaxed);
     requeue_stalled_jobs(now);
     const bool has_work = get_job_count() > 0 || batch.pending_mask != 0;
+    const bool should_spin = now < spin_deadline;
     if (now >= batch_deadline_.load(std::memory_order_relaxed)) {
       postpone_batch_deadline(now);
     }
     if (poll_state_ == PollState::kNone && (!has_work || now - last_poll_time_ >= kPollInterval)) {
-      poll_events(guard, now, /*should_block=*/!has_work);
+      poll_events(guard, now, /*should_block=*/!has_work && !should_spin);
       batch.step_start_time.store(last_poll_time_, std::memory_order_relaxed);
     }
     if (get_job_count() > 0 || batch.pending_mask != 0) {
       run_next_jobs(guard, batch);
+      if (cycle_time_ < kMaxCycleTimeForSpin && max_thread_count_ > 1) {
+        spin_deadline = batch.step_start_time.load(std::memory_order_relaxed) + kSpinTime;
+      }
     } else if (poll_state_ != PollState::kNone) {
       sleep_until_needed(guard);
+    } else if (should_spin) {
+      // The kernel may have woken the client on this core. Meanwhile the watchdog can poll.
+      guard.run_without_mutex(std::this_thread::yield);
     }
   }
 }
@@ -199,6 +220,9 @@ void Scheduler::run_next_jobs(Guard& guard, Batch& batch) {
     fill_batch(batch, *next.job);
   }
   guard.run_without_mutex([&] { run_batch(batch); });
+  cycle_time_ += (std::exchange(batch.cycle_time_sum, {}) -
+                  cycle_time_ * std::exchange(batch.cycle_count, 0)) /
+                 kCycleSampleCount;
   if (batch.pending_mask == 0) {
     std::erase(batches_, &batch);
   }
@@ -217,7 +241,7 @@ void Scheduler::fill_batch(Batch& batch, Job& first_job) {
     prefetch_bytes(&job, 3 * kCacheLineSize);
   }
   batch.next_index = 0;
-  batch.pending_mask = (1U << size) - 1;
+  batch.pending_mask = batch.unstarted_mask = (1U << size) - 1;
   if (size > 1) {
     batches_.push_back(&batch);
   }
@@ -230,6 +254,13 @@ void Scheduler::run_batch(Batch& batch) {
     const size_t index = std::countr_zero(later_mask != 0 ? later_mask : batch.pending_mask);
     batch.next_index = index + 1;
     Job* job = batch.slots[index].exchange(nullptr);
+    if (job != nullptr && (batch.unstarted_mask & (1U << index)) != 0) {
+      batch.unstarted_mask &= ~(1U << index);
+      const TimePoint start_time = batch.step_start_time.load(std::memory_order_relaxed);
+      batch.cycle_time_sum +=
+          std::min(start_time - std::exchange(job->start_time_, start_time), kMaxCycleTime);
+      ++batch.cycle_count;
+    }
     if (job != nullptr && job->run_step(/*is_batched=*/!std::has_single_bit(batch.pending_mask))) {
       batch.slots[index].store(job, std::memory_order_release);
     } else if ((batch.pending_mask &= ~(1U << index)) == 0) {
@@ -327,7 +358,7 @@ void Scheduler::wake_thread_for_backlog(Guard& guard) {
   const size_t awake_count = threads_.size() - sleepers_.size() - (is_poll_blocked ? 1 : 0);
   // Without a watchdog, nothing else would notice that the threads that are awake are stalled.
   const size_t max_backlog =
-      is_poll_blocked && watchdog_ == nullptr ? 0 : get_max_backlog(awake_count);
+      is_poll_blocked && watchdog_ == nullptr ? 0 : get_max_backlog(awake_count, cycle_time_);
   if (get_job_count() <= max_backlog) {
     return;
   }

@@ -27,6 +27,11 @@ class Job {
 
  protected:
   ~Job() = default;
+
+ private:
+  friend class Scheduler;
+
+  TimePoint start_time_;  // When it last began to run in a batch.
 };
 
 // The threads of an EventLoop. They share one JobQueue, one Poller and the timers. Thread-safe.
@@ -38,6 +43,9 @@ class Job {
 // until a backlog forms. An idle thread blocks in the Poller if no other does, and sleeps
 // otherwise. While jobs run, one sleeper is the watchdog: it looks for work after a timeout, in
 // case all the others are stalled. See journal/session-scheduling.md.
+//
+// A job's cycle time is the interval between two of its starts. A short one means that its client
+// is near and waits for each response, so threads then wake earlier and block later.
 class Scheduler {
  public:
   // Unparks `task` at `deadline`, which then becomes kNoDeadline. Only the scheduler writes it.
@@ -86,6 +94,9 @@ class Scheduler {
     // Only the batch's thread uses these.
     size_t next_index = 0;
     uint32_t pending_mask = 0;  // The slots that it has filled and not emptied.
+    uint32_t unstarted_mask = 0;
+    Duration cycle_time_sum{};  // Of the jobs that cycle_time_ does not cover yet.
+    int cycle_count = 0;
   };
 
   // Those with a Guard may release mutex_ for a while.
@@ -119,6 +130,7 @@ class Scheduler {
   TimePoint last_poll_time_ GUARDED_BY(mutex_);
   TimePoint next_stall_check_time_ GUARDED_BY(mutex_);
   TimePoint thread_retry_time_ GUARDED_BY(mutex_);  // After a failed start of a thread.
+  Duration cycle_time_ GUARDED_BY(mutex_);          // The moving average.
   Sleeper* watchdog_ GUARDED_BY(mutex_) = nullptr;
   uint64_t started_job_count_ GUARDED_BY(mutex_) = 0;
   size_t max_thread_count_ GUARDED_BY(mutex_) = 1;
