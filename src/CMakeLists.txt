@@ -40,3 +40,7 @@ if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
 endif()
 set_target_properties(walshift PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 install(TARGETS walshift)
+
+# Every byte of a table file passes through one loop, which only -O2 vectorizes.
+set_source_files_properties(storage/parity_code.cc PROPERTIES
+  COMPILE_OPTIONS -O2 SKIP_PRECOMPILE_HEADERS ON)

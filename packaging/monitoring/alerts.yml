@@ -85,7 +85,9 @@ groups:
           summary: "The archive of {{ $labels.node_name }} has a gap. Take a new backup."
 
       - alert: WalshiftCorruptionFound
-        expr: increase(walshift_scan_corruptions_total[6h]) > 0
+        expr: >-
+          increase(walshift_scan_corruptions_total[6h]) > 0
+          or increase(walshift_repaired_sectors_total[6h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node_name }} has found a corrupt file. Check its disk."

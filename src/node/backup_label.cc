@@ -1,7 +1,10 @@
 #include "node/backup_label.h"
 
+#include <ranges>
+
 #include "common/checksum.h"
 #include "replication/reseed.h"
+#include "storage/parity_file.h"
 
 namespace walshift::node {
 
@@ -24,10 +27,14 @@ std::optional<BackupLabel> read_backup_label(const Path& directory) {
 }
 
 std::optional<uint64_t> compute_file_fingerprint(const Path& directory, const Path& relative_path) {
-  if (relative_path.extension() != ".sst") {
+  // A parity file is a function of its table file.
+  const Path stem_path = Path(relative_path).replace_extension();
+  const Path table_path =
+      relative_path == storage::get_parity_path(stem_path) ? stem_path : relative_path;
+  if (table_path.extension() != ".sst") {
     return std::nullopt;
   }
-  const File file(directory / relative_path, File::Mode::kRead);
+  const File file(directory / table_path, File::Mode::kRead);
   const uint64_t size = file.get_size();
   std::string suffix(std::min(size, kFingerprintedSuffixSize), '\0');
   file.read_at(size - suffix.size(), suffix.data(), suffix.size());
@@ -38,7 +45,9 @@ void label_backup(const Path& directory, const std::set<uint64_t>& known_fingerp
   std::string payload;
   ByteWriter writer(payload);
   writer.write_fixed(get_wall_time());
-  for (const auto& [relative_path, size] : replication::list_file_sizes(directory)) {
+  const std::map<Path, uint64_t> file_sizes = replication::list_file_sizes(directory);
+  // In reverse, so that a parity file precedes the removal of its table file.
+  for (const auto& [relative_path, size] : std::views::reverse(file_sizes)) {
     const auto fingerprint = known_fingerprints.empty()
                                  ? std::nullopt
                                  : compute_file_fingerprint(directory, relative_path);

@@ -153,8 +153,7 @@ void DiskMonitor::check_store_files() {
 
 void DiskMonitor::check_corruption() {
   if (has_checksum_failure() && !std::exchange(has_requested_reseed_, true)) {
-    log_warning("stored data is corrupt; the node will replace it with a copy from a peer");
-    node_.get_replicator().request_reseed();
+    node_.start_repair();
   }
   if (node_.take_checkpoint_request()) {
     checkpointer_.request_checkpoint();

@@ -8,6 +8,8 @@
 #include "common/crypto.h"
 #include "common/log.h"
 #include "node/directory.h"
+#include "storage/damage.h"
+#include "storage/parity_file.h"
 #include "storage/verification.h"
 #include "wal/segment.h"
 
@@ -45,13 +47,15 @@ void IntegrityScanner::run_passes() {
 }
 
 void IntegrityScanner::scan_table_files() {
-  const auto scan_file = [this](const Path& path) {
-    storage::scan_store_file(path, [this](size_t size) { throttle_read(size); });
-  };
-  verify_file([&] { scan_file(get_store_directory(directory_) / "CURRENT"); }, [] { return true; });
+  const Path current_path = get_store_directory(directory_) / "CURRENT";
+  verify_file([&] { storage::scan_store_file(current_path, [](size_t) {}); }, [] { return true; });
   std::vector<Path> paths = store_.list_table_files();
   // A node that restarts more often than a pass takes must not always skip the same files.
   std::ranges::shuffle(paths, std::mt19937_64(generate_random_number()));
+  // Files without parity come first, from the back.
+  std::ranges::partition(paths, [](const Path& path) {
+    return std::filesystem::exists(storage::get_parity_path(path));
+  });
   while (!paths.empty()) {
     const Path path = std::move(paths.back());
     paths.pop_back();
@@ -65,7 +69,23 @@ void IntegrityScanner::scan_table_files() {
       std::erase_if(paths, [&](const Path& other) { return !live_paths.contains(other.native()); });
       return live_paths.contains(path.native());
     };
-    verify_file([&] { scan_file(path); }, is_file_in_use);
+    verify_file([&] { scan_table_file(path); }, is_file_in_use);
+  }
+}
+
+void IntegrityScanner::scan_table_file(const Path& path) {
+  const storage::ReadCallback on_read = [this](size_t size) { throttle_read(size); };
+  try {
+    storage::scan_store_file(path, on_read);
+  } catch (const Error& error) {
+    if (error.get_state() == sql_state::kDataCorrupted && std::filesystem::exists(path)) {
+      File(path, File::Mode::kRead).evict_cached_pages();  // They may still be intact.
+      storage::repair_table_file(path);
+    }
+    throw;  // The next attempt decides.
+  }
+  if (store_.uses_parity() && !storage::verify_parity_file(path, on_read)) {
+    storage::write_parity_file(path, on_read);
   }
 }
 
@@ -111,7 +131,7 @@ void IntegrityScanner::verify_file(const std::function<void()>& read_file,
       }
       if (error.get_state() == sql_state::kDataCorrupted) {
         ++get_counters().corruption_count;
-        record_checksum_failure();
+        storage::record_damage(error.what());
       }
       throw;
     }

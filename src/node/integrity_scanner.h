@@ -6,9 +6,10 @@
 
 namespace walshift::node {
 
-// Repeatedly verifies the checksums of the table files and the WAL, on its own thread. Corruption
-// that it finds is recorded (common/corruption.h), so the node repairs itself while its peers are
-// intact. Thread-safe, except that only the owner calls start and stop.
+// Repeatedly verifies the checksums of the table files and the WAL, on its own thread. It repairs
+// table files and writes missing parity files. Other corruption is recorded (common/corruption.h),
+// so the node reseeds while its peers are intact. Thread-safe, except that only the owner calls
+// start and stop.
 class IntegrityScanner {
  public:
   struct Counters {
@@ -34,6 +35,7 @@ class IntegrityScanner {
  private:
   [[noreturn]] void run_passes();
   void scan_table_files();
+  void scan_table_file(const Path& path);
   void scan_wal();
   void verify_file(const std::function<void()>& read_file,
                    const std::function<bool()>& is_file_in_use);

@@ -9,11 +9,13 @@
 #include "node/initialization_marker.h"
 #include "node/integrity_scanner.h"
 #include "node/quarantine.h"
+#include "node/range_repairer.h"
 #include "node/successor_lag.h"
 #include "replication/problems.h"
 #include "replication/vote_file.h"
 #include "runtime/background_job.h"
 #include "storage/read_timer.h"
+#include "storage/repaired_ranges.h"
 #include "storage/retrying_file.h"
 #include "storage/verification.h"
 
@@ -68,8 +70,9 @@ storage::StoreOptions make_store_options(const NodeOptions& options, Lsn redo_ls
   return {.directory = get_store_directory(options.directory),
           .min_applied_lsn = redo_lsn == wal::kFirstLsn ? kInvalidLsn : redo_lsn,
           .wait_for_wal = [&wal] { wal.wait_for_replayed_records(); },
-          .can_unlink_files =
-              [&wal](Lsn lsn) { return wal.get_cluster_version_at(lsn) >= kFormatVersion4; }};
+          .has_version_4 =
+              [&wal](Lsn lsn) { return wal.get_cluster_version_at(lsn) >= kFormatVersion4; },
+          .can_repair_from_peers = can_recover_from_peers(options)};
 }
 
 }  // namespace
@@ -96,9 +99,12 @@ Lsn verify_replay_range(Lsn oldest_lsn, Lsn end_lsn, Lsn applied_lsn, Lsn redo_l
 }  // namespace
 
 Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_lsn) {
-  return verify_replay_range(wal.get_retention().get_oldest_lsn(),
-                             wal.get_flush_watermark().get_lsn(), store.get_applied_lsn(),
-                             redo_lsn);
+  const auto verify_lsn = [&](Lsn lsn) {
+    return verify_replay_range(wal.get_retention().get_oldest_lsn(),
+                               wal.get_flush_watermark().get_lsn(), lsn, redo_lsn);
+  };
+  return verify_lsn(
+      std::max(verify_lsn(store.get_applied_lsn()), store.get_repaired_ranges().get_max_lsn()));
 }
 
 void check_recovery_files(const Path& directory) {
@@ -217,6 +223,7 @@ void Node::stop() {
   storage::set_waiting_for_space(false);
   cache_warmer_->stop();
   disk_monitor_.reset();
+  repairer_.reset();
   archiver_->stop();
   scanner_->stop();
   checkpointer_.reset();
@@ -340,6 +347,15 @@ bool Node::promote(TimePoint deadline) {
   return replicator_.promote(deadline);
 }
 
+void Node::start_repair() {
+  try {
+    repairer_ = std::make_unique<RangeRepairer>(*this, options_.on_reopen_required);
+  } catch (const Error& error) {
+    log_warning("{}; the node will replace its corrupt data with a copy from a peer", error.what());
+    replicator_.request_reseed();
+  }
+}
+
 void Node::checkpoint() {
   slot_service_.prepare_checkpoint();
   runtime::run_blocking([this] { checkpointer_->take_checkpoint(); });
@@ -431,6 +447,10 @@ Lsn Node::find_seed_start(Lsn corrupt_lsn) {
 }
 
 void Node::verify_seed_file(const Path& path) { storage::verify_store_file(path); }
+
+void Node::send_key_range(replication::Channel& channel) {
+  node::send_key_range(channel, database_);
+}
 
 std::unique_ptr<Node> open_node(const NodeOptions& options) {
   try {

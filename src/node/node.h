@@ -14,6 +14,7 @@ namespace walshift::node {
 class Archiver;
 class CacheWarmer;
 class IntegrityScanner;
+class RangeRepairer;
 
 enum class Role {
   kRecovering,  // Has not caught up since it started, or is corrupt, and answers no client.
@@ -113,6 +114,9 @@ class Node final : private replication::Listener {
   // Returns whether a seed has needed a checkpoint since the last call.
   bool take_checkpoint_request() { return is_checkpoint_required_.exchange(false); }
 
+  // Replaces corrupt data with the peers' in the background. Call it once.
+  void start_repair();
+
   // The CHECKPOINT statement. Blocks the calling task.
   void checkpoint();
   uint64_t get_checkpoint_count() const { return checkpointer_->get_checkpoint_count(); }
@@ -148,6 +152,7 @@ class Node final : private replication::Listener {
   bool should_pause_stream(bool delays_commits) override;
   Lsn find_seed_start(Lsn corrupt_lsn) override;
   void verify_seed_file(const Path& path) override;
+  void send_key_range(replication::Channel& channel) override;
 
   const NodeOptions options_;
   const Directory directory_;
@@ -165,7 +170,7 @@ class Node final : private replication::Listener {
   std::atomic<TimePoint> recent_primary_expiry_;  // kNoDeadline while a primary is known.
   wal::Wal wal_;
   const std::unique_ptr<storage::Store> store_;
-  const Lsn redo_end_lsn_;  // What the row store had when it was opened.
+  const Lsn redo_end_lsn_;  // The newest WAL that the row store had when it was opened.
   transaction::Database database_;
   replication::Replicator replicator_;
   const std::unique_ptr<CacheWarmer> cache_warmer_;
@@ -174,6 +179,7 @@ class Node final : private replication::Listener {
   SlotService slot_service_;
   std::optional<Replayer> replayer_;
   std::optional<Checkpointer> checkpointer_;
+  std::unique_ptr<RangeRepairer> repairer_;
   std::optional<DiskMonitor> disk_monitor_;
 };
 

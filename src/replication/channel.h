@@ -10,7 +10,7 @@
 namespace walshift::replication {
 
 // A kIdentity channel ends after the handshake.
-enum class ChannelPurpose : uint8_t { kControl, kWalStream, kSeed, kIdentity };
+enum class ChannelPurpose : uint8_t { kControl, kWalStream, kSeed, kIdentity, kKeyRange };
 
 // Appends to `output` a frame with `payload`.
 void append_frame(std::string& output, std::string_view payload);

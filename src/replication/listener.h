@@ -6,6 +6,8 @@
 
 namespace walshift::replication {
 
+class Channel;
+
 // Callbacks run one at a time on the replication thread, with no lock held. They may call the
 // Replicator's non-blocking methods, and must neither block nor throw.
 class Listener {
@@ -40,6 +42,9 @@ class Listener {
 
   // Throws if an exported file is corrupt. Runs like export_seed, just before the file is sent.
   virtual void verify_seed_file(const Path& path) = 0;
+
+  // Serves a kKeyRange channel. Runs in a coroutine, and may wait and throw.
+  virtual void send_key_range(Channel& /*channel*/) {}
 
   // Returns the first LSN after `corrupt_lsn` from which a slot or the next export needs the WAL.
   // Throws if the export needs the corrupt record. Runs like export_seed.

@@ -83,6 +83,7 @@ class Replicator::Implementation final : private consensus::Environment {
                   std::bind_front(&Implementation::handle_control_frame, this)}),
         receiver_(loop_, options_, incarnation_, wal, listener, consensus_) {
     options_.get_cluster_version = [&wal] { return wal.get_cluster_version(); };
+    initial_options_ = options_;
     publish_membership();
   }
 
@@ -294,6 +295,8 @@ class Replicator::Implementation final : private consensus::Environment {
         case ChannelPurpose::kWalStream:
           return send_wal_stream(*channel, wal_, commit_watermark_, stream_pacer_,
                                  options_.election_timeout, sent_streams_[channel->get_peer_id()]);
+        case ChannelPurpose::kKeyRange:
+          return listener_.send_key_range(*channel);
         case ChannelPurpose::kSeed:
           runtime::pause_at_injection_point("seed_before_sending");
           check_caught_up();
@@ -642,7 +645,8 @@ class Replicator::Implementation final : private consensus::Environment {
                            std::min(commit_lsn - needed_lsn, peer_wal_keep_size_.load()));
   }
 
-  Options options_;  // Only the loop may use `members`, which it keeps current.
+  Options options_;          // Only the loop may use `members`, which it keeps current.
+  Options initial_options_;  // For other threads.
   const Incarnation incarnation_ = generate_random_number() | 1;
   wal::Wal& wal_;
   Listener& listener_;
@@ -741,11 +745,19 @@ bool Replicator::wait_for_lease() const {
   return !is_deposed();
 }
 
+void Replicator::decline_leadership() {
+  implementation_->loop_.post([this] { implementation_->consensus_.decline_leadership(); });
+}
+
+Channel Replicator::connect_to_peer(NodeId peer_id, ChannelPurpose purpose) {
+  Options options = implementation_->initial_options_;
+  options.members = get_status().membership.members;
+  return Channel::connect(implementation_->loop_, options, get_incarnation(), peer_id, purpose);
+}
+
 void Replicator::request_reseed() {
-  implementation_->loop_.post([this] {
-    implementation_->consensus_.decline_leadership();
-    implementation_->receiver_.request_reseed();
-  });
+  decline_leadership();
+  implementation_->loop_.post([this] { implementation_->receiver_.request_reseed(); });
 }
 
 bool Replicator::is_reseeding() const { return implementation_->is_reseeding_; }

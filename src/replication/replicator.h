@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "replication/channel.h"
 #include "replication/listener.h"
 #include "replication/options.h"
 #include "replication/status.h"
@@ -46,6 +47,12 @@ class Replicator {
   // is not the primary. Lock-free while the lease is valid; otherwise interruptible. Throws 57P03
   // while the node has the problem no_quorum.
   bool wait_for_lease() const;
+
+  // From now on, the node transfers leadership whenever a standby can take it. Does not block.
+  void decline_leadership();
+
+  // For any task. Close the channel before calling stop.
+  Channel connect_to_peer(NodeId peer_id, ChannelPurpose purpose);
 
   // Gives up leadership and downloads a seed. The node keeps voting meanwhile.
   void request_reseed();

@@ -36,6 +36,8 @@ class Batch {
   // Copies the key and the value.
   void add_mutation(const Mutation& mutation);
 
+  void remove_mutations(const auto& predicate) { std::erase_if(mutations_, predicate); }
+
   // Takes effect after all mutations of the batch, also those added later.
   void erase_range(KeyRange range) { erased_ranges_.push_back(std::move(range)); }
   const std::vector<KeyRange>& get_erased_ranges() const { return erased_ranges_; }

@@ -2,6 +2,7 @@
 
 #include "common/bytes.h"
 #include "runtime/task.h"
+#include "storage/block_repair.h"
 #include "storage/hot_set.h"
 #include "storage/nonblocking_read.h"
 #include "storage/range_cache.h"
@@ -71,7 +72,13 @@ class ChunkedIterator final : public Iterator {
     }
     if (uses_io_pool_) {
       const runtime::WaitScope scope(runtime::WaitEvent::kRowRead);
-      runtime::run_blocking([this] { copy_entries(); });
+      runtime::run_blocking([this] {
+        copy_entries();
+        for (BlockRepair repair(database_.GetName()); repair.try_repair(source_->get_status());) {
+          source_.reset();
+          copy_entries();
+        }
+      });
     }
     if (!source_->has_reached_skip_limit()) {
       check_read_status(database_, source_->get_status(), "scan");
@@ -98,7 +105,7 @@ class ChunkedIterator final : public Iterator {
   bool try_copy_entries() {
     const NonblockingReadScope scope;
     copy_entries();
-    return !scope.has_failed_read() && !source_->has_reached_skip_limit();
+    return !scope.has_failed_read() && source_->get_status().ok();
   }
 
   void copy_entries() {

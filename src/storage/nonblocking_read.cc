@@ -12,6 +12,7 @@
 
 #include "common/activity_counters.h"
 #include "common/log.h"
+#include "storage/parity_file.h"
 #include "storage/read_timer.h"
 #include "storage/retrying_file.h"
 
@@ -25,7 +26,10 @@ std::string get_errno_message() { return std::generic_category().message(errno);
 
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
-  TableFile(std::string path, int descriptor) : path_(std::move(path)), descriptor_(descriptor) {}
+  TableFile(std::string path, int descriptor)
+      : path_(std::move(path)),
+        descriptor_(descriptor),
+        original_size_(::lseek(descriptor, 0, SEEK_END)) {}
   ~TableFile() override { ::close(descriptor_); }
 
   rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions&,
@@ -34,6 +38,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     const ReadTimer timer;
     *result = {};
     size_t total_size = 0;
+    bool has_tried_repair = false;
     while (total_size < size) {
       const iovec vector{buffer + total_size, size - total_size};
       const ssize_t read_size =
@@ -45,10 +50,18 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         has_read_failed = true;
         return rocksdb::IOStatus::IOError(path_, "block is not in the page cache");
       } else if (read_size == 0) {
+        // RocksDB's readahead would abort the process after a read that ends within a block.
+        if (offset + total_size < original_size_) {
+          return rocksdb::IOStatus::Corruption("truncated table file", path_);
+        }
         break;
       } else if (errno != EINTR) {
-        // A node with a failing disk stops, so that another one takes over.
-        log_fatal("cannot read {} at offset {}: {}", path_, offset, get_errno_message());
+        // A write replaces an unreadable sector. A node whose disk keeps failing stops, so that
+        // another one takes over.
+        if (std::exchange(has_tried_repair, true)) {
+          log_fatal("cannot read {} at offset {}: {}", path_, offset, get_errno_message());
+        }
+        repair_table_file(path_);
       }
     }
     *result = {buffer, total_size};
@@ -59,6 +72,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
  private:
   const std::string path_;
   const int descriptor_;
+  const uint64_t original_size_;
 };
 
 class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {

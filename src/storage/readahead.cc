@@ -6,6 +6,7 @@
 
 #include "common/memory_budget.h"
 #include "runtime/background_job.h"
+#include "storage/block_repair.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/scan_permit.h"
 
@@ -103,16 +104,20 @@ void Readahead::read_segment(Segment& segment) const {
   rocksdb::ReadOptions options;
   options.snapshot = snapshot_.get();
   options.max_skippable_internal_keys = ChunkSource::kMaxSkippedCount;
-  ChunkSource source(database_, options, segment.range, direction_);
+  std::optional<ChunkSource> source;
   // A local variable, which shares no cache line with another segment.
   Chunk chunk = std::move(segment.chunk);
-  source.read_chunk(SIZE_MAX, kMaxChunkSize, chunk);
-  if (!source.has_reached_skip_limit()) {
-    check_read_status(database_, source.get_status(), "scan");
+  const rocksdb::Status status = run_with_repair(database_.GetName(), [&] {
+    source.emplace(database_, options, segment.range, direction_);
+    source->read_chunk(SIZE_MAX, kMaxChunkSize, chunk);
+    return source->get_status();
+  });
+  if (!source->has_reached_skip_limit()) {
+    check_read_status(database_, status, "scan");
   }
-  source.exclude_passed_keys(chunk, segment.range);
+  source->exclude_passed_keys(chunk, segment.range);
   segment.chunk = std::move(chunk);
-  segment.is_complete = source.is_exhausted();
+  segment.is_complete = source->is_exhausted();
 }
 
 }  // namespace walshift::storage

@@ -13,10 +13,10 @@
 
 #include "common/bytes.h"
 #include "common/core_count.h"
-#include "common/corruption.h"
 #include "common/descriptor_budget.h"
 #include "common/log.h"
 #include "common/memory_budget.h"
+#include "storage/damage.h"
 #include "storage/gradual_deletion.h"
 #include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
@@ -188,7 +188,8 @@ rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) 
   return options;
 }
 
-// A failed merge, which may fail on every node, has the same code and subcode as a corrupt file.
+}  // namespace
+
 // The second message is that of a point read whose merge ends in a table file.
 bool is_failed_merge(const rocksdb::Status& status) {
   const std::string message = status.ToString();
@@ -196,7 +197,9 @@ bool is_failed_merge(const rocksdb::Status& status) {
          message.starts_with("Corruption: corrupted key for");
 }
 
-}  // namespace
+std::shared_ptr<rocksdb::MergeOperator> make_merge_operator(PatchFunction apply_patch) {
+  return std::make_shared<PatchMergeOperator>(apply_patch);
+}
 
 rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   const size_t budget_bytes = get_store_memory_limit();
@@ -227,7 +230,8 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
       std::clamp<size_t>(std::min(get_core_count() * 5 / 8, budget_bytes / kMemorySizePerJob),
                          options.max_background_jobs, kMaxJobCount));
   options.rate_limiter =
-      WritePacer::make_rate_limiter(WritePacer::kMinBytesPerSecond / static_cast<int64_t>(divisor));
+      WritePacer::make_rate_limiter(WritePacer::kMinBytesPerSecond /
+                                    static_cast<int64_t>(store_options.scales_rates ? divisor : 1));
   // RocksDB's own deletion rate uses the wall clock, and deletes nothing after that is set back.
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
       options.env, make_gradual_deletion_file_system(options.env->GetFileSystem()),
@@ -235,7 +239,7 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   options.sst_partitioner_factory =
       make_table_partitioner_factory(options.target_file_size_base / 32);
   options.table_properties_collector_factories.push_back(make_tombstone_collector_factory());
-  options.merge_operator = std::make_shared<PatchMergeOperator>(store_options.apply_patch);
+  options.merge_operator = make_merge_operator(store_options.apply_patch);
   return options;
 }
 
@@ -258,7 +262,7 @@ rocksdb::Options make_temporary_options(size_t memory_size) {
 
 void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.IsCorruption() && !is_failed_merge(status)) {
-    record_checksum_failure();
+    record_damage(status.ToString());
   }
   throw_on_failure(status, operation);
 }

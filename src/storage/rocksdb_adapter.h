@@ -11,6 +11,7 @@ namespace walshift::storage {
 rocksdb::Options make_rocksdb_options(const StoreOptions& options);
 rocksdb::Options make_read_only_options();
 rocksdb::Options make_temporary_options(size_t memory_size);
+std::shared_ptr<rocksdb::MergeOperator> make_merge_operator(PatchFunction apply_patch);
 
 // These run on the I/O pool if they need the disk. read_stored_value returns false if `key` is
 // absent.
@@ -22,10 +23,13 @@ std::unique_ptr<Iterator> create_stored_iterator(rocksdb::DB& database, Snapshot
 // Sets `size` to the approximate bytes of `range` in files and memtables. Blocks the thread.
 rocksdb::Status estimate_stored_size(rocksdb::DB& database, const KeyRange& range, uint64_t& size);
 
+// A failed merge, which may fail on every node, has the same code and subcode as a corrupt file.
+bool is_failed_merge(const rocksdb::Status& status);
+
 // Throws 53100, XX001 or 58030 unless `status` is OK.
 void throw_on_failure(const rocksdb::Status& status, std::string_view operation);
 
-// Like throw_on_failure, for a store in use. Also records a corrupt file (common/corruption.h).
+// Like throw_on_failure, for a store in use. Also records a corrupt file (damage.h).
 void check_status(const rocksdb::Status& status, std::string_view operation);
 
 // check_status if `database` is a Store's, and throw_on_failure if it is a TemporaryStore's.

@@ -1,5 +1,6 @@
 #include "storage/store.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <unistd.h>
 
@@ -11,17 +12,21 @@
 #include "common/checksum.h"
 #include "common/core_count.h"
 #include "common/corruption.h"
+#include "common/log.h"
 #include "common/memory_budget.h"
 #include "runtime/row_admission.h"
 #include "runtime/task.h"
 #include "storage/batch.h"
+#include "storage/block_repair.h"
 #include "storage/hot_set.h"
 #include "storage/key_filter.h"
 #include "storage/memtable.h"
 #include "storage/nonblocking_read.h"
+#include "storage/parity_file.h"
 #include "storage/range_cache.h"
 #include "storage/range_erasure.h"
 #include "storage/range_reclaimer.h"
+#include "storage/range_repair.h"
 #include "storage/retrying_file.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/scan_permit.h"
@@ -38,31 +43,44 @@ constexpr Duration kFastDiskLatency = 100us;
 constexpr std::string_view kAppliedLsnKey = "";
 
 // Bypasses the value cache, in which the writer does not update this key.
-Lsn read_applied_lsn(rocksdb::DB& database, rocksdb::ReadTier tier,
-                     void (*check)(const rocksdb::Status&, std::string_view) = check_status) {
+rocksdb::Status read_applied_lsn(rocksdb::DB& database, rocksdb::ReadTier tier, Lsn& lsn) {
   rocksdb::ReadOptions options;
   options.read_tier = tier;
   std::string value;
   const rocksdb::Status status = database.Get(options, kAppliedLsnKey, &value);
-  if (status.IsNotFound()) {
-    return kInvalidLsn;
+  lsn = status.ok() ? decode_versioned_value(value).lsn : kInvalidLsn;
+  return status.IsNotFound() ? rocksdb::Status::OK() : status;
+}
+
+Lsn read_applied_lsn(rocksdb::DB& database, rocksdb::ReadTier tier) {
+  Lsn lsn = kInvalidLsn;
+  const auto read_lsn = [&] { return read_applied_lsn(database, tier, lsn); };
+  check_status(run_with_repair(database.GetName(), read_lsn), "read");
+  return lsn;
+}
+
+Lsn read_closed_store_lsn(const Path& directory, bool tolerates_damage) {
+  if (!std::filesystem::exists(directory / "CURRENT")) {
+    throw Error(sql_state::kDataCorrupted, "the row store's file \"{}\" is missing",
+                (directory / "CURRENT").native());
   }
-  check(status, "read");
-  return decode_versioned_value(value).lsn;
+  Lsn lsn = kInvalidLsn;
+  rocksdb::Options options = make_read_only_options();
+  options.paranoid_checks = !tolerates_damage;
+  const auto read_lsn = [&] {
+    rocksdb::DB* database = nullptr;
+    const rocksdb::Status status = rocksdb::DB::OpenForReadOnly(options, directory, &database);
+    const std::unique_ptr<rocksdb::DB> database_owner(database);
+    return status.ok() ? read_applied_lsn(*database, rocksdb::kReadAllTier, lsn) : status;
+  };
+  throw_on_failure(run_with_repair(directory.native(), read_lsn), "open");
+  return lsn;
 }
 
 }  // namespace
 
 Lsn read_applied_lsn(const Path& directory) {
-  if (!std::filesystem::exists(directory / "CURRENT")) {
-    throw Error(sql_state::kDataCorrupted, "the row store's file \"{}\" is missing",
-                (directory / "CURRENT").native());
-  }
-  rocksdb::DB* database = nullptr;
-  throw_on_failure(rocksdb::DB::OpenForReadOnly(make_read_only_options(), directory, &database),
-                   "open");
-  return read_applied_lsn(*std::unique_ptr<rocksdb::DB>(database), rocksdb::kReadAllTier,
-                          throw_on_failure);
+  return read_closed_store_lsn(directory, /*tolerates_damage=*/false);
 }
 
 bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
@@ -73,7 +91,7 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   const auto try_read = [&] {
     const NonblockingReadScope scope;
     status = database.Get(options, key, &value);
-    return !scope.has_failed_read();
+    return !scope.has_failed_read() && !status.IsCorruption();
   };
   // A failed attempt has started the disk read. On a busy node that completes while the other ready
   // tasks run, which saves two handoffs between threads.
@@ -84,7 +102,10 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   };
   if (!runtime::Task::get_current().is_coroutine() || !(try_read() || try_read_after_yield())) {
     const runtime::WaitScope scope(runtime::WaitEvent::kRowRead);
-    runtime::run_blocking([&] { status = database.Get(options, key, &value); });
+    runtime::run_blocking([&] {
+      status =
+          run_with_repair(database.GetName(), [&] { return database.Get(options, key, &value); });
+    });
   }
   if (status.IsNotFound()) {
     return false;
@@ -118,7 +139,7 @@ class Store::Writer {
         range_cache_(range_cache),
         cache_(budget),
         patcher_(options.apply_patch),
-        can_unlink_files_(options.can_unlink_files),
+        can_unlink_files_(options.has_version_4),
         reclaimer_(database, pacer_, options.scale_divisor) {}
 
   ValueCache& get_value_cache() { return cache_; }
@@ -312,23 +333,50 @@ class Store::CompactionCounter final : public rocksdb::EventListener {
 };
 
 Store::Store(const StoreOptions& options)
-    : compaction_counter_(std::make_shared<CompactionCounter>()) {
+    : compaction_counter_(std::make_shared<CompactionCounter>()),
+      has_version_4_(options.has_version_4),
+      parity_listener_(std::make_shared<ParityListener>(options)),
+      repaired_ranges_(std::make_unique<RepairedRanges>()) {
+  clear_recorded_damage();
+  const bool tolerates_damage =
+      options.can_repair_from_peers && has_version_4_(options.min_applied_lsn);
   // A writable RocksDB deletes the table files that a missing, truncated or older manifest omits.
   if (options.min_applied_lsn != kInvalidLsn) {
-    if (const Lsn lsn = read_applied_lsn(options.directory); lsn < options.min_applied_lsn) {
+    if (const Lsn lsn = read_closed_store_lsn(options.directory, tolerates_damage);
+        lsn < options.min_applied_lsn) {
       throw Error(sql_state::kDataCorrupted,
                   "the row store in \"{}\" is corrupt or older: it ends at {}, but had reached {}",
                   options.directory.native(), format_lsn(lsn), format_lsn(options.min_applied_lsn));
     }
+    if (has_version_4_(options.min_applied_lsn)) {
+      parity_listener_->enable_parity();
+    }
   }
   rocksdb::Options rocksdb_options = make_rocksdb_options(options);
   rocksdb_options.listeners.push_back(compaction_counter_);
+  rocksdb_options.listeners.push_back(parity_listener_);
   rocksdb_options.listeners.push_back(make_flush_listener(options.wait_for_wal));
   std::filesystem::create_directory(options.directory);  // Otherwise RocksDB logs an error.
   set_waiting_for_space(false);                          // Opening on a full disk fails with 53100.
+  install_range_repair(options);
+  remove_unused_parity_files(options.directory);
   rocksdb::DB* database = nullptr;
-  check_status(rocksdb::DB::Open(rocksdb_options, options.directory, &database), "open");
+  const auto open_database = [&] {
+    return rocksdb::DB::Open(rocksdb_options, options.directory, &database);
+  };
+  rocksdb::Status status = run_with_repair(options.directory.native(), open_database);
+  if (tolerates_damage && status.IsCorruption() && find_table_file_name(status.ToString())) {
+    log_warning("cannot open all of the row store: {}", status.ToString());
+    record_damage(status.ToString());
+    rocksdb_options.paranoid_checks = false;
+    status = open_database();
+  }
+  check_status(status, "open");
   database_.reset(database);
+  if (std::string value; read_stored_value(*database_, nullptr, RepairedRanges::kKey, value)) {
+    ByteReader reader(decode_versioned_value(value).bytes);
+    repaired_ranges_->decode_entries(reader);
+  }
   set_waiting_for_space(true);
   const auto budget = std::make_shared<CacheBudget>(get_store_memory_limit() / 2);
   range_cache_ = std::make_unique<RangeCache>(budget, database_->GetLatestSequenceNumber());
@@ -340,7 +388,30 @@ Store::~Store() = default;
 
 uint64_t Store::get_compaction_count() const { return compaction_counter_->count; }
 
+bool Store::uses_parity() const { return parity_listener_->is_enabled(); }
+
+void Store::freeze() {
+  is_frozen_ = true;
+  while (writer_count_ > 0) {
+    runtime::sleep_for(1ms);
+  }
+  flush();
+}
+
 void Store::write_batch(Batch& batch, Lsn applied_lsn) {
+  ++writer_count_;
+  const absl::Cleanup counter = [this] { --writer_count_; };
+  if (is_frozen_) {
+    throw Error(sql_state::kDataCorrupted, "the row store is corrupt, and awaits its repair");
+  }
+  if (!repaired_ranges_->get_entries().empty()) [[unlikely]] {
+    batch.remove_mutations([this](const Mutation& mutation) {
+      return repaired_ranges_->includes_change(mutation.key, mutation.lsn);
+    });
+  }
+  if (!uses_parity() && has_version_4_(applied_lsn)) {
+    parity_listener_->enable_parity();
+  }
   writer_->write_batch(batch, applied_lsn);
   ScanPermit::record_written_keys(batch.get_mutations().size());
   batch.clear();
@@ -445,6 +516,27 @@ std::vector<Path> Store::list_table_files() const {
   return paths;
 }
 
+std::vector<TableFile> Store::describe_table_files() const {
+  std::vector<rocksdb::LiveFileMetaData> live_files;
+  database_->GetLiveFilesMetaData(&live_files);
+  std::vector<TableFile> files;
+  files.reserve(live_files.size());
+  for (const rocksdb::LiveFileMetaData& file : live_files) {
+    files.push_back({get_directory() / file.relative_filename,
+                     file.size,
+                     {file.smallestkey, file.largestkey + '\0'}});
+  }
+  return files;
+}
+
+Path Store::get_directory() const { return database_->GetName(); }
+
+std::optional<std::string> Store::find_first_key(SnapshotPtr snapshot, KeyRange range) const {
+  const auto keys = create_stored_iterator(*database_, std::move(snapshot), std::move(range),
+                                           Direction::kForward);
+  return keys->is_valid() ? std::optional(std::string(keys->get_key())) : std::nullopt;
+}
+
 void Store::export_checkpoint(const Path& output_directory) {
   check_files_exist();
   const Lsn flushed_lsn = get_applied_lsn();
@@ -459,6 +551,7 @@ void Store::export_checkpoint(const Path& output_directory) {
     status = checkpoint->CreateCheckpoint(output_directory);
   }
   check_status(status, "export");
+  link_parity_files(database_->GetName(), output_directory);
   // RocksDB takes a manifest record with a damaged length for a torn tail, and reports nothing.
   try {
     if (const Lsn lsn = read_applied_lsn(output_directory); lsn < flushed_lsn) {

@@ -21,7 +21,9 @@ namespace walshift::storage {
 
 class Batch;
 class HotSet;
+class ParityListener;
 class RangeCache;
+class RepairedRanges;
 
 // Appends `value` with `patch` applied to `output`. If `value` is itself a patch, the result must
 // be a patch with the effect of both.
@@ -31,23 +33,27 @@ struct StoreOptions {
   Path directory;
   PatchFunction apply_patch = nullptr;
 
-  // Opening throws XX001, and changes no file, unless the store durably has this LSN.
+  // Opening throws XX001, and removes no file, unless the store durably has this LSN.
   Lsn min_applied_lsn = kInvalidLsn;
 
   // Blocks until the WAL of all batches written so far is durable, or throws 53100. Each flush
   // calls it first, on a background thread, also while the store closes.
   std::function<void()> wait_for_wal = [] {};
 
-  // Returns true if the files of a range that is erased at the given LSN may be removed unread.
-  // That can leave patches without rows, on which releases before cluster version 4 fail.
-  std::function<bool(Lsn)> can_unlink_files = [](Lsn) { return false; };
+  // Returns true if the cluster version at the given LSN is at least 4. Table files then get parity
+  // files, and those of an erased range are removed unread, which can leave patches without rows.
+  std::function<bool(Lsn)> has_version_4 = [](Lsn) { return false; };
+
+  // From cluster version 4, the store then opens and takes writes although table files are damaged.
+  bool can_repair_from_peers = false;
 
   // Divides the sizes of memtables, levels and files, and the rates. For tests and the scale model.
   size_t scale_divisor = 1;
+  bool scales_rates = true;
 };
 
-// Returns the applied LSN of the closed store in `directory`, and changes no file. Throws XX001 if
-// the store is missing or corrupt.
+// Returns the applied LSN of the closed store in `directory`, and changes a file only to repair it.
+// Throws XX001 if the store is missing or corrupt.
 Lsn read_applied_lsn(const Path& directory);
 
 // A fixed state of a store, which must outlive it. Null reads the newest state, in which each key
@@ -58,6 +64,12 @@ using SnapshotPtr = std::shared_ptr<const rocksdb::Snapshot>;
 struct KeyRange {
   std::string begin;
   std::string end;
+};
+
+struct TableFile {
+  Path path;
+  uint64_t size = 0;
+  KeyRange range;
 };
 
 // Returns the smallest key above all keys that start with `prefix`, which needs a byte below 0xFF.
@@ -100,8 +112,16 @@ class Store {
   explicit Store(const StoreOptions& options);
   ~Store();
 
-  // Atomically writes `batch` and `applied_lsn`, and clears `batch`.
+  // Atomically writes `batch` and `applied_lsn`, and clears `batch`. Omits the mutations that the
+  // repaired ranges include.
   void write_batch(Batch& batch, Lsn applied_lsn);
+
+  // Makes all later calls of write_batch throw XX001, and flushes the store. Blocks the thread.
+  void freeze();
+  bool is_frozen() const { return is_frozen_; }
+
+  // They change only when the store opens.
+  const RepairedRanges& get_repaired_ranges() const { return *repaired_ranges_; }
 
   // Delays a bulk writer of `size` bytes as flushes and compactions fall behind, so that RocksDB
   // does not delay write_batch, and with it all commits. Throws on an interrupt.
@@ -134,6 +154,9 @@ class Store {
                                             Direction direction = Direction::kForward,
                                             CacheFillCounter* fill_counter = nullptr) const;
 
+  // `range` may overlap erased ranges, and the result may be a key of one.
+  std::optional<std::string> find_first_key(SnapshotPtr snapshot, KeyRange range) const;
+
   // Returns the approximate bytes of `range` in files and memtables.
   uint64_t estimate_size(const KeyRange& range) const;
 
@@ -142,6 +165,14 @@ class Store {
 
   // Returns the table files in use. A compaction can remove or truncate one at any time.
   std::vector<Path> list_table_files() const;
+
+  // The same with their sizes and keys, which takes far longer.
+  std::vector<TableFile> describe_table_files() const;
+
+  Path get_directory() const;
+
+  // Returns whether table files should have parity files (parity_file.h).
+  bool uses_parity() const;
 
   // Returns the number of compactions since the store was opened.
   uint64_t get_compaction_count() const;
@@ -163,7 +194,12 @@ class Store {
   class Writer;
 
   const std::shared_ptr<CompactionCounter> compaction_counter_;
+  const std::function<bool(Lsn)> has_version_4_;
+  const std::shared_ptr<ParityListener> parity_listener_;
   std::unique_ptr<rocksdb::DB> database_;
+  std::unique_ptr<RepairedRanges> repaired_ranges_;
+  std::atomic<bool> is_frozen_ = false;
+  std::atomic<int> writer_count_ = 0;
   std::unique_ptr<RangeCache> range_cache_;
   std::unique_ptr<Writer> writer_;
   std::unique_ptr<HotSet> hot_set_;

@@ -7,6 +7,7 @@
 #include <array>
 #include <system_error>
 
+#include "storage/block_repair.h"
 #include "storage/rocksdb_adapter.h"
 
 namespace walshift::storage {
@@ -117,7 +118,8 @@ rocksdb::Status read_store_file(const Path& path, rocksdb::Env* environment) {
 }  // namespace
 
 void verify_store_file(const Path& path) {
-  check_status(read_store_file(path, rocksdb::Env::Default()), "verify");
+  const auto read_whole_file = [&] { return read_store_file(path, rocksdb::Env::Default()); };
+  check_status(run_with_repair(path.parent_path().native(), read_whole_file), "verify");
 }
 
 void scan_store_file(const Path& path, const std::function<void(size_t size)>& on_read,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/task.h"
+#include "storage/repaired_ranges.h"
 #include "transaction/keys.h"
 #include "types/row_codec.h"
 
@@ -24,9 +25,11 @@ void patch_row(std::optional<std::string_view> row, const storage::Mutation& pat
 
 class OverlayIterator final : public storage::Iterator {
  public:
-  OverlayIterator(const Overlay& overlay, std::unique_ptr<Iterator> base,
-                  std::unique_ptr<Iterator> staged, storage::Direction direction)
+  OverlayIterator(const Overlay& overlay, const storage::RepairedRanges& repaired_ranges,
+                  std::unique_ptr<Iterator> base, std::unique_ptr<Iterator> staged,
+                  storage::Direction direction)
       : overlay_(overlay),
+        repaired_ranges_(repaired_ranges),
         base_(std::move(base)),
         staged_(std::move(staged)),
         prefix_size_(make_staging_prefix(overlay.begin_lsn).size()),
@@ -57,8 +60,20 @@ class OverlayIterator final : public storage::Iterator {
     }
   }
 
+  void skip_repaired_keys() {
+    while (staged_->is_valid() &&
+           repaired_ranges_.includes_change(staged_->get_key().substr(prefix_size_),
+                                            overlay_.commit_lsn)) {
+      staged_->advance();
+      runtime::yield_if_due();
+    }
+  }
+
   void find_current_key() {
     for (;; skip_current_key()) {
+      if (overlay_.commit_lsn <= repaired_ranges_.get_max_lsn()) [[unlikely]] {
+        skip_repaired_keys();
+      }
       is_in_base_ = base_->is_valid();
       is_staged_ = staged_->is_valid();
       if (is_in_base_ && is_staged_) {
@@ -86,6 +101,7 @@ class OverlayIterator final : public storage::Iterator {
   }
 
   const Overlay& overlay_;
+  const storage::RepairedRanges& repaired_ranges_;
   const std::unique_ptr<Iterator> base_;
   const std::unique_ptr<Iterator> staged_;
   const size_t prefix_size_;
@@ -125,6 +141,7 @@ std::optional<Lsn> read_value(const storage::Store& store, const Snapshot& snaps
   for (const Overlay& overlay : snapshot.overlays) {
     std::string staged_value;
     if (!overlay.may_contain(key) ||
+        store.get_repaired_ranges().includes_change(key, overlay.commit_lsn) ||
         !store.read_value(snapshot.rows, make_staging_prefix(overlay.begin_lsn).append(key),
                           staged_value)) {
       continue;
@@ -157,7 +174,7 @@ std::unique_ptr<storage::Iterator> create_iterator(const storage::Store& store,
                                    : range.begin;
     const std::string prefix = make_staging_prefix(overlay.begin_lsn);
     iterator = std::make_unique<OverlayIterator>(
-        overlay, std::move(iterator),
+        overlay, store.get_repaired_ranges(), std::move(iterator),
         store.create_iterator(snapshot.rows, {prefix + begin, prefix + range.end}, direction,
                               fill_counter),
         direction);

@@ -8,7 +8,7 @@
 
 // Reads of a snapshot. The applier stages the mutations of a chunked transaction under its own key
 // prefix. From the commit record until they are drained into their tables, they are an overlay,
-// which reads merge with the tables.
+// which reads merge with the tables, except in the ranges that a later repair has replaced.
 namespace walshift::transaction {
 
 // A staged mutation has its key after this prefix.

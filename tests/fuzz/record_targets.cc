@@ -4,6 +4,8 @@
 #include "consensus/messages.h"
 #include "replication/reseed.h"
 #include "slot/command.h"
+#include "storage/parity_code.h"
+#include "storage/range_repair.h"
 #include "tests/fuzz/target.h"
 #include "tests/unit/catalog/sample_objects.h"
 #include "tests/unit/wal/record_support.h"
@@ -116,9 +118,23 @@ std::string make_catalog_record(auto object) {
   return make_rich_record(EntryType::kCatalogChange, changes);
 }
 
+void parse_key_range(std::string_view frame) { storage::exclude_rows({"a", "z"}, frame); }
+
+void restore_stripe(std::string_view record) {
+  if (const auto decoder = storage::StripeDecoder::decode_record(record)) {
+    std::string stripe(decoder->get_stripe_size(), '?');
+    decoder->restore_sectors(stripe);
+  }
+}
+
 }  // namespace
 
 void add_record_targets(Targets& targets) {
+  storage::append_row("b", {1, "row"},
+                      (targets["key_range"] = {parse_key_range}).seeds.emplace_back());
+  storage::StripeEncoder encoder;
+  encoder.add_bytes("stripe");
+  targets["parity_record"] = {restore_stripe, {encoder.encode_record()}};
   using types::Value;
   const std::string row = types::encode_row(
       std::array{Value::from_integer(-1), Value::from_array({Value::from_text("a"), Value()}),

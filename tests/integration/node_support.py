@@ -24,6 +24,18 @@ def flip_bit(path, offset=None):
         file.write(bytes([original_byte ^ 1]))
 
 
+def remove_parity(node):
+    """Makes any later damage to the present table files exceed what `node` can repair alone."""
+    for path in node.directory.glob("store/*.parity"):
+        path.unlink(missing_ok=True)
+
+
+def disable_repair(node):
+    """Makes any later damage to the present table files cost a reseed, until `node` restarts."""
+    remove_parity(node)
+    node.execute("SELECT injection_points_attach('repair_by_key_range', 'hold')")
+
+
 def suspend_statistics(primary):
     """Prevents automatic analyses until `primary` restarts.
 

@@ -6,7 +6,8 @@ import pytest
 
 from harness.system import wait_until
 from tests.integration.archive_support import change_setting, read_metric, write_wal
-from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
+from tests.integration.node_support import (disable_repair, flip_bit, suspend_statistics,
+                                            write_stable_table_file)
 
 CREATE_ITEMS = """
     CREATE TABLE items (id int PRIMARY KEY, label text);
@@ -25,6 +26,7 @@ def test_node_repairs_what_the_scan_finds(start_cluster, node_index, pattern, da
     cluster.get_primary().execute(CREATE_ITEMS)
     cluster.wait_for_replay()
     write_stable_table_file(node)
+    disable_repair(node)
     damage_file(max(node.directory.glob(pattern), key=lambda path: path.stat().st_size))
     change_setting(node, "background_scan_rate", "8MB")
     wait_until(lambda: "installed the seed" in node.read_log(), "the repair")

@@ -12,7 +12,8 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.system import run_command, wait_until
-from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
+from tests.integration.node_support import (disable_repair, flip_bit, suspend_statistics,
+                                            write_stable_table_file)
 from tests.integration.slot_support import hold_injection_point
 
 WRITER_COUNT = 4
@@ -177,6 +178,7 @@ def test_corrupt_source_yields_no_backup(cluster, tmp_path, pattern):
     cluster.nodes[0].execute("INSERT INTO items SELECT generate_series(1, 10000)")
     cluster.wait_for_replay()
     write_stable_table_file(standby)
+    disable_repair(standby)
     with contextlib.ExitStack() as stack:
         # The repair could close the backup's connection before that has received the cause.
         for peer in cluster.nodes:

@@ -6,7 +6,7 @@ import pytest
 
 from harness.server import parse_lsn
 from harness.system import CommandError, wait_until
-from tests.integration.node_support import flip_bit
+from tests.integration.node_support import flip_bit, remove_parity
 
 ROW_COUNT = 40
 LIST_ROWS = "SELECT id, label FROM items ORDER BY id"
@@ -82,6 +82,7 @@ def test_single_node_has_every_commit_or_keeps_its_files(node, tmp_path, damage)
     for pattern in PATTERNS:
         shutil.copytree(node.directory, tmp_path / "intact")
         if damage_path(node.directory, pattern, damage, tmp_path / "older"):
+            remove_parity(node)
             node.remove_witness()  # The files alone must reveal the damage.
             damaged_files = read_data_files(node.directory)
             try:
@@ -109,6 +110,7 @@ def test_standby_repairs_itself(start_cluster, tmp_path, damage, patterns):
     for pattern in patterns:
         node.execute("CHECKPOINT")
         node.kill()
+        remove_parity(node)
         assert damage_path(node.directory, pattern, damage, tmp_path / "older")
         node.start()
         assert node.execute(LIST_ROWS) == EXPECTED_ROWS, pattern

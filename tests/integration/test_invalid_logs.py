@@ -7,7 +7,8 @@ import pytest
 
 from harness.system import wait_until
 from tests.formats.test_unknown_records import find_record, modify_record, replace_byte
-from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
+from tests.integration.node_support import (flip_bit, remove_parity, suspend_statistics,
+                                            write_stable_table_file)
 from tests.integration.test_history_loss import launch_nodes, replace_directory, wait_for_problem
 
 
@@ -107,6 +108,7 @@ def test_single_node_with_a_corrupt_table_file_is_not_healthy(node):
     # A compaction that finds the damage stops replay, which ends a single node.
     path = write_stable_table_file(node)
     node.stop()
+    remove_parity(node)
     flip_bit(path)
     node.start()
     with pytest.raises(psycopg.errors.DataCorrupted):

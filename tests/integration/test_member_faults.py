@@ -7,7 +7,8 @@ import psycopg
 import pytest
 
 from harness.system import wait_until
-from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
+from tests.integration.node_support import (disable_repair, flip_bit, suspend_statistics,
+                                            write_stable_table_file)
 from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
                                                  launch_nodes, replace_directory, wait_for_problem)
 
@@ -124,6 +125,7 @@ def test_reseed_needs_no_commit_of_the_new_primary(start_cluster):
     insert_orders(cluster)
     cluster.wait_for_replay()
     path = write_stable_table_file(standby)
+    disable_repair(standby)
     with standby.connect() as session:
         primary.kill()
         primary.remove_witness()
@@ -184,6 +186,7 @@ def test_repair_continues_after_a_crash(start_cluster, restart_with_faults):
     cluster.wait_for_replay()
     path = write_stable_table_file(standby)
     faults = restart_with_faults(standby)
+    disable_repair(standby)
     with (faults.fail_calls("write_errno", errno.ENOSPC, "seed.partial"),
           standby.connect() as session):
         flip_bit(path)

@@ -12,7 +12,7 @@ import pytest
 
 from harness.server import Server
 from harness.system import create_directory, is_process_running, run_command, wait_until
-from tests.integration.node_support import flip_bit
+from tests.integration.node_support import flip_bit, remove_parity
 
 NOBODY_ID = 65534
 CREATE_ORDERS = "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1), (2)"
@@ -279,6 +279,7 @@ def test_corrupt_stopped_node_yields_no_backup(node, tmp_path, pattern):
     node.execute("CREATE TABLE unflushed (id int)")
     node.execute("INSERT INTO orders VALUES (3)")
     node.stop()
+    remove_parity(node)
     for path in node.directory.glob(pattern):
         flip_bit(path, max(10, path.read_bytes().find(b"unflushed")))
     result = run_command(node.cluster.binary, "backup", "create", "--node-directory",

@@ -12,7 +12,8 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.system import run_command, wait_until
-from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
+from tests.integration.node_support import (flip_bit, remove_parity, suspend_statistics,
+                                            write_stable_table_file)
 from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
                                                  launch_nodes)
 
@@ -102,6 +103,7 @@ def test_backup_refuses_corrupt_filter_partition(node, tmp_path):
         node.execute(f"INSERT INTO items SELECT generate_series({start}, {start + 999})")
     path = write_stable_table_file(node)
     # The filter has 10 bits per key, and only a few kB of index and properties follow it.
+    remove_parity(node)
     flip_bit(path, path.stat().st_size - 40000)
     result = create_backup(node, tmp_path / "backup")
     assert result.returncode == 1 and "checksum mismatch" in result.stderr

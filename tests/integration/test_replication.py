@@ -10,7 +10,7 @@ import psycopg
 import pytest
 
 from harness.system import wait_until
-from tests.integration.node_support import flip_bit, suspend_statistics
+from tests.integration.node_support import disable_repair, flip_bit, suspend_statistics
 
 PEEK_CHANGES = "SELECT lsn::text, data FROM pg_logical_slot_peek_changes('orders', NULL, NULL)"
 
@@ -167,6 +167,7 @@ def test_single_node_keeps_its_corrupt_files(node):
 def corrupt_table_file(node):
     node.execute("CHECKPOINT")
     path = max(node.directory.glob("store/*.sst"), key=lambda path: path.stat().st_size)
+    disable_repair(node)
     flip_bit(path)
 
 

@@ -17,6 +17,7 @@
 #include "node/slot_lag.h"
 #include "server/session/session.h"
 #include "server/session/time_accounting.h"
+#include "storage/parity_file.h"
 #include "transaction/apply/value_reclaimer.h"
 #include "transaction/database.h"
 #include "transaction/primary_state.h"
@@ -175,7 +176,9 @@ void collect_durability_metrics(node::Node& node, const SampleWriter& writer) {
   writer.add_counter("walshift_scan_passes_total", scan.pass_count.load(),
                      "Background scans that found all files intact.");
   writer.add_counter("walshift_scan_corruptions_total", scan.corruption_count.load(),
-                     "Corrupt files that the background scan has found.");
+                     "Corrupt files that the background scan has found, and could not repair.");
+  writer.add_counter("walshift_repaired_sectors_total", storage::get_repaired_sector_count(),
+                     "Damaged sectors of table files that were restored from their parity.");
 }
 
 void collect_zone_metrics(const replication::Status& status, const SampleWriter& writer) {

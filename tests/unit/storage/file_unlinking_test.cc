@@ -138,7 +138,7 @@ TEST(ErasedTableTest, FreesItsSpaceAndLeavesOtherTablesIntact) {
   const TemporaryDirectory directory;
   Store store({.directory = directory.get_path(),
                .apply_patch = append_suffix,
-               .can_unlink_files = [](Lsn) { return true; },
+               .has_version_4 = [](Lsn) { return true; },
                .scale_divisor = 64});
   std::mt19937 random(1);
   std::vector<size_t> row_sizes(kRowCount, 1000);

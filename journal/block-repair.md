@@ -1,0 +1,50 @@
+# Repairing table files without replacing the node
+
+## Problem
+
+One bad byte disqualified a whole node, and each source of its reseed then found its own bad byte and withdrew. With
+one on each of four nodes, in different rows, the cluster stayed down. A single fault cost a copy of the whole store.
+
+## Options
+
+| Option | Cost of one bad sector | Fails for |
+|---|---|---|
+| Copy the file from a peer | 64 MB | Always: nodes compact at different times, so their files differ |
+| Copy the file's key range | 64 MB at the last level, but a file of level 0 spans all keys | Upper levels; system keys; a single node |
+| Copy the key range of the bad blocks (chosen second) | The rows between the neighboring keys, and a reopening | System keys; a single node |
+| Local parity (chosen first) | One read of the file, and 1.35% of the disk | Long extents; truncated and missing files |
+
+Parity lies below RocksDB, so it cannot interact with patches, overlays or snapshots, and the reader sees no error.
+Three Reed-Solomon rows over 16 interleaved columns encode at 4.6-5.1 GB/s of one core's time (-O2, SSE2). The
+parity is computed from the page cache when RocksDB reports a new file, which is also the background scan's code
+path. It is not synced: a torn one fails its checksums, and the scan replaces it.
+
+## A range from a peer
+
+- **Only rows are the same on all nodes.** Overlays drain, values are reclaimed and the catalog's history is folded at
+  each node's own pace. So a source sends rows as if all its overlays were drained, and system keys cost a reseed.
+- **The store is frozen first.** Rows from LSN L would undo any later local change. Freezing makes replay fail by the
+  path that corruption already takes, so the replayer needs no hook.
+- **The skip is in the store.** A mutation whose LSN a repaired range includes is dropped. A drained overlay's mutations
+  have its commit LSN, so that covers them, and reads skip the same staged keys. Draining such overlays before
+  answering was rejected: an elected node does not wait for that, and it can take minutes.
+- **The node reopens.** An online installation would have to fail older snapshots, and invalidate four caches and
+  RocksDB's table readers. Reopening took 0.15-0.3 s in the tests' logs, for 0.4-1.7 MB of rows on a loaded machine.
+- **A range tombstone does not hide the old rows,** because scans ignore those. Each key gets a tombstone, which also
+  removes rows that a lost tombstone had hidden.
+- **RocksDB 7.8 cannot drop part of a file,** or a file of level 0. A damaged data block is overwritten by a valid empty
+  one of the same size. A lost file leaves through `DeleteFilesInRange`, in an opening without `paranoid_checks`.
+- **The lowest frozen node can always be served,** since a source needs an LSN at least as high. So repairs do not wait
+  for each other in a cycle.
+
+## What the randomized tests found
+
+- RocksDB parses the properties block before it verifies the checksum, and "properties unsorted" names no file. The
+  parity file's checksum of the footer, which identifies the file then, now covers the last 4 KiB.
+- A table file that was truncated while open aborted the process, in an assertion of RocksDB's readahead.
+- With `scale_divisor`, the scaled write rate made the tests take 30-60 s per seed, hence `scales_rates`.
+
+## Not built
+
+Corrupt WAL still costs a reseed, although its bytes are the same on all nodes. A lost file of an upper level could be
+repaired from only the peer's rows with recent LSNs, but deletions leave no such trace.

@@ -1,0 +1,222 @@
+"""Damaged table files on all nodes cost neither rows, nor a reseed, nor the cluster."""
+
+import contextlib
+import hashlib
+import random
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+from harness.system import wait_until
+from tests.integration.archive_support import change_setting, read_metric
+from tests.integration.node_support import (flip_bit, remove_parity, suspend_statistics,
+                                            write_stable_table_file)
+from tests.integration.slot_support import hold_injection_point
+from tests.known_issues.support import launch_node
+
+TABLES = ["first", "second", "third"]
+# The rows of the first one share a file with the system keys.
+ALL_TABLES = ["padding", *TABLES]
+ROW_COUNT = 12000
+SETTINGS = {"background_scan_rate": 0, "memory_budget": "256MB",
+            "transaction_spill_threshold": "1MB"}
+LABEL = "md5(i::text) || md5((-i)::text) || md5((i + 1e6)::text) || md5((i + 2e6)::text)"
+
+
+def make_label(index):
+    return "".join(hashlib.md5(str(number).encode()).hexdigest()
+                   for number in (index, -index, index + 10**6, index + 2 * 10**6))
+
+
+def list_table_files(node):
+    """Returns each file by the tables whose rows it has."""
+    paths = {}
+    for path in node.directory.glob("store/*.sst"):
+        with contextlib.suppress(FileNotFoundError):
+            contents = path.read_bytes()
+            paths[tuple(name for name in ALL_TABLES if f"#{name}#".encode() in contents)] = path
+    return paths
+
+
+def find_table_file(node, table):
+    return list_table_files(node)[table,]
+
+
+def create_tables(cluster):
+    """Gives each table a file of its own on each node, and returns their model."""
+    primary = cluster.get_primary()
+    suspend_statistics(primary)
+    primary.execute("CREATE TABLE heartbeats (id int)")
+    for table in ALL_TABLES:
+        primary.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, amount int, label text); "
+                        f"ALTER TABLE {table} ALTER COLUMN amount SET (reservable = true)")
+    for start in range(1, 9):  # Eight overlapping files cause a compaction.
+        for table in ALL_TABLES:
+            for half in (0, 8):  # Each is too small to be chunked.
+                primary.execute(f"INSERT INTO {table} SELECT i, 0, '#{table}#' || {LABEL} "
+                                f"FROM generate_series({start + half}, {ROW_COUNT}, 16) AS i")
+        cluster.wait_for_replay()
+        for node in cluster.nodes:
+            node.execute("CHECKPOINT")
+    for node in cluster.nodes:
+        wait_until(lambda: tuple(ALL_TABLES) not in list_table_files(node), "a compaction")
+    return {table: dict.fromkeys(range(1, ROW_COUNT + 1), 0) for table in TABLES}
+
+
+def check_rows(cluster, model):
+    cluster.wait_for_recovery()
+    cluster.wait_for_replay()
+    for table, amounts in model.items():
+        expected = [(index, amounts[index], f"#{table}#{make_label(index)}")
+                    for index in sorted(amounts)]
+        for node in cluster.nodes:
+            assert node.execute(f"SELECT * FROM {table} ORDER BY id") == expected, node.name
+    assert not any("reseeding" in node.read_log() for node in cluster.nodes)
+
+
+def zero_extent(path):
+    with path.open("r+b") as file:
+        file.seek(path.stat().st_size // 4)
+        file.write(bytes(400_000))
+
+
+def truncate_file(path):
+    with path.open("r+b") as file:
+        file.truncate(path.stat().st_size // 2)
+
+
+DAMAGE_FUNCTIONS = [zero_extent, truncate_file, lambda path: path.unlink()]
+
+
+def wait_for_repair(node):
+    wait_until(lambda: "bytes of rows for" in node.read_log(), f"the repair of {node.name}")
+
+
+def test_bad_blocks_on_all_nodes_disturb_no_session(start_cluster):
+    cluster = start_cluster(3, SETTINGS)
+    model = create_tables(cluster)
+    primary = cluster.get_primary()
+    sessions = [node.connect() for node in cluster.nodes]
+    generator = random.Random(1)
+    for node in cluster.nodes:
+        for table in TABLES:
+            path = find_table_file(node, table)
+            for _ in range(3):
+                flip_bit(path, generator.randrange(path.stat().st_size * 9 // 10))
+    change_setting(cluster.nodes[1], "background_scan_rate", "1GB")
+    wait_until(lambda: read_metric(cluster.nodes[1], "walshift_scan_passes_total"), "a pass")
+    assert read_metric(cluster.nodes[1], "walshift_repaired_sectors_total") == 9
+    check_rows(cluster, model)
+    assert cluster.get_primary() is primary
+    for session in sessions:
+        with session:
+            session.execute("SELECT 1")
+
+
+def test_scan_replaces_missing_parity(node):
+    suspend_statistics(node)
+    node.execute("CREATE TABLE items AS SELECT generate_series(1, 1000)")
+    node.execute("CHECKPOINT")
+    remove_parity(node)
+    change_setting(node, "background_scan_rate", "1GB")
+    wait_until(lambda: all(path.with_suffix(".sst.parity").exists()
+                           for path in node.directory.glob("store/*.sst")), "the parity files")
+
+
+def change_rows(cluster, model, stop_event):
+    """Runs small and chunked transactions. A heartbeat row resolves each unknown outcome."""
+    generator = random.Random(2)
+    endpoint = cluster.make_primary_endpoint()
+    number = 0
+
+    def try_execute(statement):
+        try:
+            return [endpoint.execute(statement)]
+        except psycopg.Error:
+            return None
+
+    while not stop_event.is_set():
+        number += 1
+        table = generator.choice(TABLES)
+        first = generator.randrange(ROW_COUNT)
+        last = first + generator.choice([3, 3, 6000])
+        deleted_index = generator.randrange(ROW_COUNT)
+        result = try_execute(
+            f"INSERT INTO heartbeats VALUES ({number}); "
+            f"UPDATE {table} SET amount = amount + 1 WHERE id BETWEEN {first} AND {last}; "
+            f"DELETE FROM {table} WHERE id = {deleted_index}")
+        if result or wait_until(lambda: try_execute(
+                "BEGIN; LOCK heartbeats; END") and try_execute(
+                f"SELECT FROM heartbeats WHERE id = {number}"), "a primary")[0]:
+            for index in model[table].keys() & range(first, last + 1):
+                model[table][index] += 1
+            model[table].pop(deleted_index, None)
+
+
+@pytest.mark.parametrize("shift", range(2))
+def test_each_node_loses_other_rows_under_load(start_cluster, shift):
+    cluster = start_cluster(3, SETTINGS)
+    model = create_tables(cluster)
+    stop_event = threading.Event()
+    for index, (node, table) in enumerate(zip(cluster.nodes, TABLES)):
+        DAMAGE_FUNCTIONS[(index + shift) % 3](find_table_file(node, table))
+    with ThreadPoolExecutor() as executor:
+        load = executor.submit(change_rows, cluster, model, stop_event)
+        try:
+            for node in cluster.nodes:
+                with contextlib.suppress(psycopg.Error):  # It has already found its damage.
+                    change_setting(node, "background_scan_rate", "1GB")
+            for node in cluster.nodes:
+                wait_for_repair(node)
+        finally:
+            stop_event.set()
+        load.result()
+    check_rows(cluster, model)
+
+
+def test_cluster_starts_although_each_node_lacks_another_file(start_cluster):
+    cluster = start_cluster(3, SETTINGS)
+    model = create_tables(cluster)
+    cluster.stop()
+    for node, table in zip(cluster.nodes, TABLES):
+        find_table_file(node, table).unlink()
+    cluster.start()
+    for node in cluster.nodes:
+        wait_for_repair(node)
+    check_rows(cluster, model)
+
+
+def test_external_values_are_repaired(start_cluster):
+    cluster = start_cluster(3, SETTINGS)
+    primary, node = cluster.get_primary(), cluster.get_standbys()[0]
+    suspend_statistics(primary)
+    body = "(SELECT string_agg(md5((id * 1000 + i)::text), '') FROM generate_series(1, 300) AS i)"
+    primary.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
+    primary.execute(f"INSERT INTO notes SELECT id, {body} FROM generate_series(1, 300) AS id")
+    cluster.wait_for_replay()
+    zero_extent(write_stable_table_file(node))
+    change_setting(node, "background_scan_rate", "1GB")
+    wait_for_repair(node)
+    check_rows(cluster, {})
+    assert node.fetch_value(f"SELECT count(*) FROM notes WHERE body = {body}") == 300
+
+
+@pytest.mark.parametrize("point", ["repair_before_reopening", "repair_during_install",
+                                   "repair_after_install"])
+def test_repair_survives_a_kill(start_cluster, point):
+    cluster = start_cluster(3, SETTINGS)
+    model = create_tables(cluster)
+    primary, [node, other_standby] = cluster.get_primary(), cluster.get_standbys()
+    node.execute("SELECT injection_points_attach(%s, 'crash')", [point])
+    other_standby.stop()
+    with hold_injection_point(primary, "repair_before_sending"):
+        find_table_file(node, "second").unlink()
+        wait_until(lambda: "will copy 1 key ranges" in node.read_log(), "the start of the repair")
+        primary.execute("UPDATE second SET amount = amount + 1")
+    node.wait_for_exit()
+    launch_node(node)
+    other_standby.start()
+    wait_for_repair(node)
+    check_rows(cluster, {**model, "second": dict.fromkeys(model["second"], 1)})
