@@ -5,13 +5,12 @@
 #include <random>
 #include <vector>
 
-#include "consensus/link_quality.h"
+#include "consensus/degradation_policy.h"
+#include "consensus/environment.h"
 #include "consensus/member_state.h"
 #include "consensus/membership_policy.h"
-#include "consensus/messages.h"
 #include "consensus/priority.h"
 #include "consensus/quorum.h"
-#include "consensus/replay_progress.h"
 #include "consensus/resignation_policy.h"
 #include "consensus/topology.h"
 #include "consensus/witness.h"
@@ -21,29 +20,6 @@ namespace walshift::consensus {
 // A standby that lacks less committed WAL than this has no backlog: a paced stream delays half of
 // it.
 inline constexpr uint64_t kMinBacklogSize = uint64_t{256} << 10;
-
-struct Configuration {
-  NodeId node_id = kNoNode;
-  // Includes this node, and applies until the log has a membership record.
-  std::vector<Member> initial_members;
-  Duration heartbeat_interval = 100ms;  // A lease lasts three intervals.
-  Duration election_timeout = 1200ms;   // At least the lease duration.
-  uint64_t random_seed = 0;
-  Duration demotion_timeout = 8 * election_timeout;  // Outlasts the restart of a process.
-};
-
-struct DurableState {
-  Term term = 0;
-  NodeId voted_for = kNoNode;
-  // The disk may lack votes or WAL that this node once confirmed. True for an empty disk.
-  bool is_recovering = true;
-  // Set by an operator: the node starts as the primary, without an election, once.
-  bool is_primary_forced = false;
-  // The log was written apart from the cluster's, so the node takes no part in the cluster.
-  bool has_unrelated_log = false;
-
-  bool operator==(const DurableState&) const = default;
-};
 
 // WAL that a node keeps although the primary lacks it.
 struct HistoryConflict {
@@ -62,49 +38,6 @@ struct HistoryConflict {
 struct DiskWait {
   std::string_view recovery_cause;  // Empty if the disk is not known to be outdated.
   std::vector<std::string> absent_names;
-};
-
-// The log, disk and network of one node. Methods must not call back into Consensus.
-class Environment {
- public:
-  virtual ~Environment() = default;
-
-  virtual wal::LogPosition get_insert_position() const = 0;
-  virtual wal::LogPosition get_flush_position() const = 0;
-  virtual wal::TermHistory get_term_history() const = 0;
-  virtual bool is_inside_record(Lsn lsn) const = 0;
-
-  // Returns when the current bounded write to the log began, or kNoDeadline if there is none.
-  virtual TimePoint get_disk_wait_start() const = 0;
-  // The same for the oldest unfinished read of the row store.
-  virtual TimePoint get_read_wait_start() const { return kNoDeadline; }
-  virtual bool is_disk_full() const { return false; }
-  virtual LinkQuality get_link_quality(NodeId /*peer_id*/) const { return LinkQuality::kUnknown; }
-  virtual DiskReport get_disk_report() const { return {}; }
-  virtual CpuLoad get_cpu_load() const { return {}; }
-  virtual uint32_t get_cpu_limit_millicores() const { return UINT32_MAX; }
-  virtual ReplayProgress get_replay_progress() const = 0;
-  // Returns whether the caches lack much of the last primary's working set.
-  virtual bool has_cold_caches() const { return false; }
-
-  // Returns whether the writers are ready for a requested transfer. Is called until they are.
-  virtual bool prepare_transfer() { return true; }
-
-  // Appends the term-start record and lets writers append until end_term.
-  virtual void begin_term(Term term) = 0;
-  virtual void end_term() = 0;
-  virtual void append_membership(Term term, std::string_view payload) = 0;
-  virtual void append_cluster_version(Term term, FormatVersion version) = 0;
-
-  // These two are durable when they return.
-  virtual void truncate_log(Lsn end_lsn) = 0;
-  virtual void save_state(const DurableState& state) = 0;
-
-  // May lose, delay, duplicate or reorder, but never delivers to a process that started later.
-  virtual void send_message(NodeId recipient_id, Message message) = 0;
-
-  virtual void publish_commit_lsn(Lsn commit_lsn) = 0;
-  virtual void publish_lease_expiry(TimePoint lease_expiry) = 0;
 };
 
 // One node's part of Raft, with pre-vote, leases and leadership transfer. It decides who may write
@@ -231,7 +164,7 @@ class Consensus {
   }
 
   // Returns the fault that this node's latest check as a primary found, or an empty string.
-  std::string_view get_stall_cause() const;
+  std::string_view get_stall_cause() const { return degradation_policy_.get_cause(); }
 
   // Returns the primary's membership, or the newest one that this node has heard of.
   const Membership& get_membership() const { return announced_membership_; }
@@ -259,32 +192,10 @@ class Consensus {
     bool is_forced = false;     // It proceeds even if the log does not reach the successor.
   };
 
-  // Why the primary seeks a successor, in order of precedence.
-  enum class Degradation {
-    kNone,
-    kReplayStall,
-    kResignation,  // The node is being removed, or needs a seed.
-    kReplayLag,    // A new primary still applies WAL that a standby has applied.
-    kReadStall,
-    kWriteStall,
-    kSlowSyncs,
-    kFullDisk,
-    kLossyLinks,
-    kColdCaches,
-  };
-
-  // The primary's log at a heartbeat.
-  struct SyncSample {
-    Lsn insert_lsn = kInvalidLsn;
-    Lsn commit_lsn = kInvalidLsn;
-    Lsn flush_lsn = kInvalidLsn;
-  };
-
   // consensus.cc
   MemberState& get_member(NodeId id);
   const Member& get_own_member() const;
-  Duration get_lease_duration() const { return 3 * configuration_.heartbeat_interval; }
-  Duration get_stall_timeout() const { return 4 * configuration_.election_timeout; }
+  Duration get_lease_duration() const { return configuration_.get_lease_duration(); }
   void save_state();
   void send_message(NodeId recipient_id, Message message);
   void broadcast_message(const Message& message);
@@ -364,19 +275,7 @@ class Consensus {
   bool is_commit_current(TimePoint now) const;
   void begin_transfer(NodeId successor_id, TimePoint now, bool is_requested = false);
 
-  // degradation.cc
-  void update_replay_stall(bool is_disk_stalled, TimePoint now);
-  bool has_applied_term_start(const MemberState& peer) const;
-  void update_takeover_delay();
-  void update_read_stall(TimePoint now);
-  void compare_syncs(TimePoint now);
-  bool are_standby_links_lossless() const;
-  bool are_own_links_lossy() const;
-  bool can_standbys_elect(TimePoint now) const;
-  void update_degradation(TimePoint now);
-  bool is_better_primary(const MemberState& peer, TimePoint now) const;
-  bool is_better_successor(const Acknowledgment& report, const Acknowledgment& other) const;
-  NodeId choose_successor(TimePoint now) const;
+  // succession.cc
   void begin_transfer_if_needed(TimePoint now);
   void begin_resignation_if_needed(TimePoint now);
   void defer_saving_if_degraded(TimePoint now);
@@ -398,6 +297,7 @@ class Consensus {
   void record_heartbeat(const Heartbeat& heartbeat);
   void send_acknowledgment();
   bool is_fit_to_lead() const;
+  bool are_standby_links_lossless() const;
 
   const Configuration configuration_;
   Environment& environment_;
@@ -442,7 +342,6 @@ class Consensus {
 
   bool can_be_elected_ = true;
   bool is_candidate_ = false;
-  bool was_elected_with_full_disk_ = false;  // And the disk has been full since.
   std::string_view election_cause_;
   std::optional<TimePoint> pre_vote_started_at_;
   TimePoint survivor_election_deadline_ = kNever;
@@ -451,28 +350,16 @@ class Consensus {
   TimePoint lease_expiry_ = kNever;
   Term announced_term_ = 0;  // The latest term whose first commit this node has announced.
   std::optional<Transfer> transfer_;
-  ReplayProgress replay_progress_;
-  TimePoint replay_stall_start_ = kNever;
-  bool is_replay_stalled_ = false;
-  Duration takeover_delay_{};
-  SyncSample sync_sample_;
-  bool are_syncs_slow_ = false;
-  TimePoint read_wait_start_ = kNoDeadline;
-  Duration read_stall_duration_{};
-  TimePoint slow_read_at_ = kNever;
-  bool has_slow_reads_ = false;
-  bool is_disk_degraded_ = false;
-  Degradation degradation_ = Degradation::kNone;
+  DegradationPolicy degradation_policy_{configuration_, environment_, membership_, members_,
+                                        primary_history_};
   ResignationPolicy resignation_policy_{membership_, members_, configuration_.node_id,
                                         configuration_.heartbeat_interval,
                                         configuration_.election_timeout};
   Fitness fitness_;
   Lsn insert_lsn_at_heartbeat_ = kInvalidLsn;
-  Duration lossy_link_duration_{};
   bool has_lossless_links_ = false;
   bool has_lossy_primary_link_ = false;
-  bool has_cold_caches_ = false;               // At the latest heartbeat from a primary.
-  TimePoint cold_transfer_deadline_ = kNever;  // By then, clients have warmed a cold primary.
+  bool has_cold_caches_ = false;  // At the latest heartbeat from a primary.
   bool is_forced_primary_ = false;
   bool declines_leadership_ = false;
 

@@ -53,13 +53,9 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
   state_.voted_for = configuration_.node_id;
   is_candidate_ = true;
   if (kind == VoteKind::kSurvivorVote) {
-    survivor_election_deadline_ = now + get_stall_timeout();
+    survivor_election_deadline_ = now + configuration_.get_stall_timeout();
   }
-  // Undoing a transfer could pass leadership back and forth.
-  was_elected_with_full_disk_ = kind != VoteKind::kTransfer && environment_.is_disk_full();
-  // A cold node can have the only log that wins. A transfer to it is deliberate, and stands.
-  cold_transfer_deadline_ =
-      has_cold_caches_ && kind != VoteKind::kTransfer ? now + get_stall_timeout() : kNever;
+  degradation_policy_.begin_election(kind == VoteKind::kTransfer, has_cold_caches_, now);
   election_cause_ = kind == VoteKind::kTransfer    ? "the previous primary transferred leadership"
                     : catch_up_lsn_ == kInvalidLsn ? "no primary was found after startup"
                                                    : "no heartbeat from the previous primary";

@@ -19,7 +19,7 @@ void Consensus::become_primary(TimePoint now) {
   for (auto& [id, member] : members_) {
     member.progress = {.acknowledged_at = now, .sampled_at = now};
   }
-  sync_sample_ = {};
+  degradation_policy_.begin_term();
   resignation_policy_.begin_term();
   raise_cluster_version();
   if (membership_.version == 0) {
@@ -68,7 +68,11 @@ void Consensus::run_primary_timer(TimePoint now) {
   for (const Member& member : membership_.members) {
     update_lag(get_member(member.id).progress, now);
   }
-  update_degradation(now);
+  degradation_policy_.update_degradation(
+      state_.term, commit_lsn_,
+      declines_leadership_ || !membership_.has_voter(configuration_.node_id), now);
+  resignation_policy_.add_sample({now, environment_.get_insert_position().lsn, commit_lsn_,
+                                  now < lease_expiry_, environment_.get_cpu_load()});
   begin_resignation_if_needed(now);
   begin_transfer_if_needed(now);
   send_heartbeats(now);
@@ -126,7 +130,7 @@ void Consensus::process_message(MemberState& sender, const Acknowledgment& ackno
   sender.progress.acknowledged_at = now;
   evaluate_quorum(now);
   begin_resignation_if_needed(now);  // A starved node has no recent reports at its next heartbeat.
-  if (degradation_ == Degradation::kColdCaches) {
+  if (degradation_policy_.get_degradation() == DegradationPolicy::Degradation::kColdCaches) {
     begin_transfer_if_needed(now);  // By the next heartbeat, sessions would wait for this disk.
   }
   continue_transfer(now);

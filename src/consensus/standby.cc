@@ -20,7 +20,7 @@ void Consensus::process_message(MemberState& sender, const Heartbeat& heartbeat,
   }
   // Heartbeats that have queued during a pause arrive together, and count once.
   if (now + get_lease_duration() - configuration_.heartbeat_interval / 2 > granted_lease_expiry_) {
-    update_read_stall(now);
+    degradation_policy_.update_read_stall(now);
   }
   has_cold_caches_ = environment_.has_cold_caches();
   has_lossy_primary_link_ = environment_.get_link_quality(sender.id) == LinkQuality::kLossy;
@@ -66,11 +66,25 @@ void Consensus::record_heartbeat(const Heartbeat& heartbeat) {
   advance_commit_lsn(std::min(heartbeat.commit_lsn, environment_.get_insert_position().lsn));
 }
 
+bool Consensus::are_standby_links_lossless() const {
+  size_t lossless_count = 0;
+  for (const auto& [id, member] : members_) {
+    if (id != configuration_.node_id && id != primary_id_ && member.is_connected &&
+        !announced_membership_.has_non_voter(id)) {
+      if (environment_.get_link_quality(id) != LinkQuality::kLossless) {
+        return false;
+      }
+      ++lossless_count;
+    }
+  }
+  return lossless_count > 0;
+}
+
 // The node must have applied the commits of the previous heartbeat.
 bool Consensus::is_fit_to_lead() const {
-  return is_voter_ && can_be_elected_ && !declines_leadership_ && !has_slow_reads_ &&
-         !has_cold_caches_ && !has_lossy_primary_link_ && !environment_.is_disk_full() &&
-         !environment_.get_cpu_load().is_starved &&
+  return is_voter_ && can_be_elected_ && !declines_leadership_ &&
+         !degradation_policy_.has_slow_reads() && !has_cold_caches_ && !has_lossy_primary_link_ &&
+         !environment_.is_disk_full() && !environment_.get_cpu_load().is_starved &&
          environment_.get_replay_progress().applied_lsn >= heartbeat_commit_lsn_;
 }
 
@@ -130,9 +144,10 @@ void Consensus::send_acknowledgment() {
   send_message(
       primary_id_,
       Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_source_id(),
-                     is_voter_, environment_.get_replay_progress().applied_lsn, has_slow_reads_,
-                     environment_.is_disk_full(), has_lossy_primary_link_, has_lossless_links_,
-                     environment_.get_disk_report(), has_cold_caches_, fitness_});
+                     is_voter_, environment_.get_replay_progress().applied_lsn,
+                     degradation_policy_.has_slow_reads(), environment_.is_disk_full(),
+                     has_lossy_primary_link_, has_lossless_links_, environment_.get_disk_report(),
+                     has_cold_caches_, fitness_});
 }
 
 void Consensus::request_leadership() {
