@@ -17,8 +17,8 @@ using StandbyLagSource = std::function<Duration()>;
 // The waiters get equal shares of the replay thread, so a small write passes large ones.
 class ReplayAdmission {
  public:
-  // A unit of cost is about one key, or 0.5-1 µs of replay.
-  static constexpr size_t kMaxUnappliedCost = 16384;
+  // A unit of cost is about one key, or 0.4-0.7 µs of replay.
+  static constexpr size_t kMaxUnappliedCost = 32768;
   static constexpr Duration kMaxStandbyLag = 100ms;
   // A write waits at most this long per unit after the previous admission, so that none starves.
   static constexpr Duration kTimeoutPerCost = 50us;
