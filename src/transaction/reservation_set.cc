@@ -75,6 +75,15 @@ void ReservationSet::mark_committed(Lsn end_lsn) {
     } else {
       escrow.reset();
     }
+    for (const Escrow::Reservation& reservation : row.reservations) {
+      for (const auto& [index, delta] : reservation.update.deltas) {
+        (delta < 0 ? row.directions.decreased_mask : row.directions.increased_mask) |=
+            ColumnDirections::get_bit(index);
+      }
+      for (const ColumnValue& assignment : reservation.update.assignments) {
+        row.directions.assigned_mask |= ColumnDirections::get_bit(assignment.column_index);
+      }
+    }
     row.reservations.clear();
   }
 }

@@ -22,6 +22,7 @@ class ReservationSet {
     LockRequest lock;
     std::vector<Escrow::Reservation> reservations;
     bool is_written_at_commit = false;  // Otherwise it was written under an exclusive lock.
+    ColumnDirections directions;        // Set by mark_committed.
   };
   using Rows = std::map<std::string, Row, std::less<>>;
 

@@ -60,6 +60,8 @@ class Visibility {
   // The other methods are for the parts of Transaction.
   Lsn get_dependency_lsn() const { return dependency_lsn_; }
   void add_dependency(Lsn lsn) { dependency_lsn_ = std::max(dependency_lsn_, lsn); }
+  // `lsn` must include every commit that the transaction still relies on, or may reveal.
+  void reduce_dependency(Lsn lsn) { dependency_lsn_ = std::min(dependency_lsn_, lsn); }
   void reveal_commit(Lsn lsn) { revealed_lsn_ = std::max(revealed_lsn_, lsn); }
   void clear_dependencies() { dependency_lsn_ = kInvalidLsn; }
 

@@ -365,8 +365,13 @@ void WriteState::release_written_keys(Lsn commit_lsn, KeyUpdateLog& exclusive_up
       if (write->is_exclusive_update(lock->mode, lock->write_count)) {
         exclusive_update_log.add_update({write->key, write->key}, commit_lsn);
       }
-      lock_table_.release_lock_early(
-          *lock, {commit_lsn, write->value, changes_existence ? commit_lsn : kInvalidLsn});
+      PendingVersion version{commit_lsn, write->value, changes_existence ? commit_lsn : kInvalidLsn,
+                             commit_lsn};
+      if (lock->mode == static_cast<LockMode>(RowLockMode::kApply)) {
+        version.monotonic_lsn = kInvalidLsn;
+        version.directions = reservations_->get_rows().find(write->key)->second.directions;
+      }
+      lock_table_.release_lock_early(*lock, version);
       runtime::yield_if_due(runtime::Interrupts::kNone);
     }
   }

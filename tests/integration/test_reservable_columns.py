@@ -395,11 +395,12 @@ def hold_commit(node, statement):
 
 RESTOCK = "UPDATE stock SET quantity = quantity + 100"
 # Makes the transaction depend on the commit, so that a later condition is not tested on a snapshot.
+UPDATE_OTHER = "UPDATE stock SET updated_at = now() WHERE sku = 2"
 SELL_OTHER = SELL.replace("sku = 1", "sku = 2")
 
 
 @pytest.mark.parametrize("unconfirmed_write, statements", [
-    (RESTOCK, [SELL_OTHER, SELL + " AND quantity >= 120"]),
+    (RESTOCK, [UPDATE_OTHER, SELL + " AND quantity >= 120"]),
     (RESTOCK, [SELL.replace("2", "120")]),
     (RESTOCK, [SELL.replace("2", "90")] * 2),
     ("UPDATE stock SET note = 'new'", [SELL_OTHER, SELL + " AND note = 'new'"]),
@@ -423,6 +424,42 @@ def test_reservation_that_holds_on_the_confirmed_row_does_not_wait(shared_node, 
     with hold_commit(shared_node, RESTOCK):
         assert session.execute(SELL_OTHER).rowcount == 1
         assert session.execute(SELL + " AND quantity >= 2 AND note = 'm'").rowcount == 1
+
+
+def test_read_waits_for_no_unconfirmed_reservation_of_its_row(shared_node, begin):
+    session = begin()
+    session.execute("SET statement_timeout = '30s'")
+    with hold_commit(shared_node, SELL.replace("- 2", "- 5, updated_at = now()")):
+        session.execute(SELL + " AND quantity >= 2 AND note = 'm'; INSERT INTO lines VALUES (1, 2)")
+        assert fetch_value(session, QUANTITY) == 98
+    assert fetch_value(session, QUANTITY) == 93
+
+
+@pytest.mark.parametrize("unconfirmed_writes, statement, expected_quantities", [
+    # Without the wait, a read between the two commits would show a negative quantity.
+    ([SELL.replace("- 2", "- 99"), SELL.replace("- 2", "+ 90")], SELL, {89}),
+    ([SELL.replace("- 2", "- 1, updated_at = now()")], SELL + " RETURNING updated_at", {97}),
+    (["UPDATE stock SET quantity = 50 WHERE sku = 1", SELL], SELL, {46}),
+    # The foreign key depends only on the first write.
+    (["UPDATE stock SET quantity = 50 WHERE sku = 1", SELL], "INSERT INTO lines VALUES (1)",
+     {48, 50})])
+def test_read_waits_for_other_unconfirmed_writes_of_its_row(shared_node, begin, unconfirmed_writes,
+                                                            statement, expected_quantities):
+    session = begin()
+    with hold_commit(shared_node, unconfirmed_writes[0]) as executor:
+        for write in unconfirmed_writes[1:]:
+            writer = begin()
+            pid = fetch_value(writer, "SELECT pg_backend_pid()")
+            writer.execute(write)
+            executor.submit(writer.execute, "COMMIT")
+            wait_until(lambda: shared_node.execute(
+                f"SELECT FROM pg_stat_activity WHERE pid = {pid} AND wait_event = 'WalSync'"),
+                "the append")
+        read = executor.submit(
+            lambda: session.execute(statement) and fetch_value(session, QUANTITY))
+        with pytest.raises(TimeoutError):
+            read.result(timeout=0.2)
+    assert read.result() in expected_quantities
 
 
 def test_oversized_index_key_fails_the_update_and_not_the_commit(begin):

@@ -50,6 +50,7 @@ bool UpdateReserver::describe_update(bool is_scanned, transaction::ReservedUpdat
   const std::vector<catalog::Column>& columns = target_.table->columns;
   update.read_column_indexes.assign(plan_.read_column_indexes.begin(),
                                     plan_.read_column_indexes.end());
+  update.returns_row = !target_.returning.empty();
   Linearizer linearizer(execution_, update);
   for (const size_t index : plan_.reservable_column_indexes) {
     if (!linearizer.add_column(columns[index], target_.old_row.first + index,

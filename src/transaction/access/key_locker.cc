@@ -79,6 +79,8 @@ std::optional<LockedKey> KeyLocker::try_lock_key(std::string_view key, bool shou
   return LockedKey{.key = write_state.copy_bytes(key),
                    .value = version.value,
                    .lsn = version.lsn,
+                   .monotonic_lsn = version.monotonic_lsn,
+                   .directions = version.directions,
                    .new_lock = lock->new_lock};
 }
 

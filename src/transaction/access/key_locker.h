@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "transaction/lock/column_directions.h"
 #include "transaction/lock_mode.h"
 #include "transaction/scan.h"
 #include "transaction/visibility.h"
@@ -16,7 +17,9 @@ class WriteSet;
 struct LockedKey {
   std::string_view key;
   std::optional<std::string_view> value;
-  Lsn lsn = kInvalidLsn;  // Of the other transaction that wrote `value`.
+  Lsn lsn = kInvalidLsn;            // Of the other transaction that wrote `value`.
+  Lsn monotonic_lsn = kInvalidLsn;  // For these two, see PendingVersion.
+  ColumnDirections directions;
   bool is_written_by_statement = false;
   LockRequest* new_lock = nullptr;
 };

@@ -19,7 +19,12 @@ bool ReferenceLocker::lock_referenced_key(const catalog::Table& table, const cat
     return false;
   }
   const auto lock_if_match = [&](std::string_view row_key) {
+    const Lsn dependency_lsn = visibility_.get_dependency_lsn();
     const LockedKey locked = keys_.lock_key(row_key, RowLockMode::kKeyShare);
+    if (is_primary_key(index)) {
+      // Reservations change no key, and do not conflict with this lock.
+      visibility_.reduce_dependency(std::max(dependency_lsn, locked.monotonic_lsn));
+    }
     const bool is_match =
         locked.value &&
         (is_primary_key(index) ||

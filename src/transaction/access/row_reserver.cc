@@ -22,6 +22,16 @@ bool is_condition_satisfied(const LinearCondition& condition, const RowValues& v
   return sum >= condition.bound;
 }
 
+// True if `update` holds on all the versions between two on which it does, provided that the
+// columns move only in `directions`, and if it shows its client none of them.
+bool is_valid_between_versions(const ReservedUpdate& update, ColumnDirections directions) {
+  return !update.returns_row && std::ranges::none_of(update.read_column_indexes, [&](size_t index) {
+    return directions.may_include(index);
+  }) && std::ranges::all_of(update.conditions, [](const LinearCondition& condition) {
+    return condition.sum.size() == 1;
+  });
+}
+
 // The commit would reject such a key, but the error must come from the UPDATE.
 bool exceeds_key_size(const catalog::Table& table, const LockedRow& row,
                       const ReservedUpdate& update) {
@@ -97,6 +107,7 @@ RowReserver::Outcome RowReserver::try_reserve_row(const catalog::TablePtr& table
   publications_.track_publications(*table, catalog::RowOperation::kUpdate);
   const auto position = reservations.get_rows().try_emplace(std::string(key), table).first;
   const absl::Cleanup remove_if_refused = [&] { reservations.remove_if_unused(position); };
+  const Lsn previous_dependency_lsn = visibility_.get_dependency_lsn();
   const std::optional<LockedKey> stored = lock_stored_row(key);
   if (!stored) {
     return Outcome::kRefused;
@@ -120,10 +131,18 @@ RowReserver::Outcome RowReserver::try_reserve_row(const catalog::TablePtr& table
   // On an older version of the row, a later read could show a value that violates the conditions.
   visibility_.add_dependency(*included_lsn);
   write_state.get_write_set().add_write(Write::make_reservation_marker());
-  if (const Lsn lsn = std::max(newest.dependency_lsn, *included_lsn);
-      lsn > context_.get_database().get_applied_watermark().get_lsn() &&
-      !is_valid_for_confirmed_row(*table, newest, row.reservations.back().update)) {
+  const Lsn lsn = std::max(newest.dependency_lsn, *included_lsn);
+  const Lsn applied_lsn = context_.get_database().get_applied_watermark().get_lsn();
+  if (lsn <= applied_lsn) {
+    return Outcome::kReserved;
+  }
+  const ReservedUpdate& update = row.reservations.back().update;
+  if (!is_valid_for_confirmed_row(*table, newest, update)) {
     visibility_.reveal_commit(lsn);
+  } else if (*included_lsn <= stored->lsn && stored->monotonic_lsn <= applied_lsn &&
+             is_valid_between_versions(update, stored->directions)) {
+    // It holds on any version that a later statement can read, so none waits for the pending ones.
+    visibility_.reduce_dependency(std::max(previous_dependency_lsn, stored->monotonic_lsn));
   }
   return Outcome::kReserved;
 }

@@ -87,6 +87,25 @@ void check_lock_deadline(TimePoint deadline) {
   }
 }
 
+// `next` describes one commit. The result also describes the pending ones before it.
+PendingVersion combine_versions(const PendingVersion& previous, PendingVersion next) {
+  next.existence_lsn = std::max(next.existence_lsn, previous.existence_lsn);
+  if (next.monotonic_lsn == next.lsn) {
+    return next;
+  }
+  ColumnDirections directions = previous.directions;
+  directions.increased_mask |= next.directions.increased_mask;
+  directions.decreased_mask |= next.directions.decreased_mask;
+  directions.assigned_mask |= next.directions.assigned_mask;
+  if ((directions.increased_mask & directions.decreased_mask) != 0) {
+    next.monotonic_lsn = previous.lsn;
+  } else {
+    next.monotonic_lsn = previous.monotonic_lsn;
+    next.directions = directions;
+  }
+  return next;
+}
+
 // The number of requests in each mode.
 class ModeCounts {
  public:
@@ -289,11 +308,11 @@ struct LockEntry {
     if (buffer == nullptr) {
       return {};
     }
-    if (!pending_version.value) {
-      return pending_version;
+    PendingVersion copy = pending_version;
+    if (copy.value) {
+      copy.value = buffer->assign(*copy.value);
     }
-    return {pending_version.lsn, buffer->assign(*pending_version.value),
-            pending_version.existence_lsn};
+    return copy;
   }
 
   LockShard& shard;
@@ -647,8 +666,7 @@ void LockTable::release_lock_early(LockRequest& request, const PendingVersion& v
   LockEntry& entry = *request.entry;
   WakeupList wakeups;
   const LockGuard guard(entry.shard.mutex);
-  entry.pending_version = {version.lsn, version.value,
-                           std::max(version.existence_lsn, entry.pending_version.existence_lsn)};
+  entry.pending_version = combine_versions(entry.pending_version, version);
   entry.pending_writer = &request;
   entry.remove_holder(request);
   entry.grant_waiters(wakeups);

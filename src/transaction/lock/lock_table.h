@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/identifiers.h"
+#include "transaction/lock/column_directions.h"
 #include "transaction/lock/lock_request.h"
 #include "transaction/lock/row_wait_statistics.h"
 
@@ -23,6 +24,10 @@ struct PendingVersion {
   Lsn lsn = kInvalidLsn;                  // kInvalidLsn if the store has the newest version.
   std::optional<std::string_view> value;  // nullopt if the commit deleted the key.
   Lsn existence_lsn = kInvalidLsn;  // The last pending commit that created or deleted the key.
+  // The pending commits after this one have only applied reservations, which have moved each column
+  // in one of `directions`. So the versions between lie between the first and the last.
+  Lsn monotonic_lsn = kInvalidLsn;
+  ColumnDirections directions;
 };
 
 // A held or awaited lock, for monitoring.

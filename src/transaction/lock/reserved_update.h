@@ -44,6 +44,7 @@ struct ReservedUpdate {
   std::vector<ColumnValue> assignments;
   absl::InlinedVector<LinearCondition, 2> conditions;  // On the values before the update.
   absl::InlinedVector<size_t, 2> read_column_indexes;
+  bool returns_row = false;
 };
 
 }  // namespace walshift::transaction
