@@ -4,6 +4,7 @@
 
 #include "common/activity_counters.h"
 #include "node/node.h"
+#include "runtime/event_loop.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "server/session/time_accounting.h"
@@ -139,6 +140,7 @@ void TransactionBlock::mark_multiple_statements() {
 void TransactionBlock::begin() {
   get_transaction();
   state_ = State::kExplicit;
+  runtime::EventLoop::set_transaction_open(true);
 }
 
 // An interrupt derives from no row, and no second one would end the wait.
@@ -214,6 +216,7 @@ void TransactionBlock::end_transaction(bool is_committed) {
   transaction_->rollback();  // It can wait, and prefetch_state then reads the transaction.
   transaction_.reset();
   session_.get_status().task->set_urgent(false);
+  runtime::EventLoop::set_transaction_open(false);
   session_.get_request_memory().end_transaction();
   savepoints_ = std::vector<NamedSavepoint>();
   session_.get_deferred_checks() = {};
