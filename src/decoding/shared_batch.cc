@@ -14,6 +14,10 @@ using wal::RecordType;
 // The search for a message is linear, and a change has one for each column list and format.
 constexpr size_t kMaxMessageCount = 8;
 
+// For fewer records, a wait costs more than it saves. A claimant can be blocked by its client.
+constexpr size_t kMinAwaitedRecordCount = 32;
+constexpr Duration kOutputTimeout = 20ms;
+
 constexpr size_t kTypicalRecordSize = 200;
 
 bool is_ignored(const wal::Record& record) {
@@ -169,24 +173,35 @@ void SharedBatch::add_message(const Change& change, uint64_t format_id, std::str
   }
 }
 
-std::shared_ptr<const SharedBatch::Output> SharedBatch::find_output(uint64_t format_id,
-                                                                    size_t index) const {
-  const LockGuard lock(mutex_);
-  const auto entry = outputs_.find(std::pair(format_id, index));
-  return entry == outputs_.end() ? nullptr : entry->second;
+std::shared_ptr<const SharedBatch::Output> SharedBatch::claim_output(uint64_t format_id,
+                                                                     size_t index) const {
+  const std::pair key(format_id, index);
+  UniqueLock lock(mutex_);
+  if (!outputs_.try_emplace(key).second && outputs_[key].is_claimed &&
+      records_.size() - index >= kMinAwaitedRecordCount) {
+    output_added_.wait_until(
+        lock, [&]() REQUIRES(mutex_) { return !outputs_[key].is_claimed; },
+        make_deadline(kOutputTimeout));
+  }
+  return outputs_[key].output;
 }
 
 void SharedBatch::add_output(uint64_t format_id, size_t index, Output output) const {
   const auto measure_output = [](const Output& measured) {
     return sizeof(Output) + measured.bytes.capacity();
   };
-  if (!try_reserve_memory(measure_output(output))) {
-    return;
+  std::shared_ptr<const Output> exchanged;
+  if (output.end_index != index && try_reserve_memory(measure_output(output))) {
+    exchanged = std::make_shared<const Output>(std::move(output));
   }
-  auto exchanged = std::make_shared<const Output>(std::move(output));
   {
     const LockGuard lock(mutex_);
-    outputs_[std::pair(format_id, index)].swap(exchanged);
+    OutputEntry& entry = outputs_[std::pair(format_id, index)];
+    entry.is_claimed = false;
+    if (exchanged) {
+      entry.output.swap(exchanged);
+    }
+    output_added_.notify_all();
   }
   if (exchanged) {
     memory_->size -= measure_output(*exchanged);

@@ -10,6 +10,7 @@
 
 #include "common/mutex.h"
 #include "decoding/decoder.h"
+#include "runtime/wait.h"
 #include "transaction/record/commit_record.h"
 #include "wal/batch.h"
 
@@ -23,8 +24,8 @@ struct SharedBatchMemory {
 
 // Consecutive WAL records that the streams of a node read together. It is parsed once, and keeps
 // what the first stream derives from it for the others: decoded rows, messages, and the output of
-// whole ranges (journal/shared-decoding.md). Streams that miss the same result at the same time
-// each compute it. Thread-safe.
+// whole ranges (journal/shared-decoding.md). Streams that miss the same row or message at the same
+// time each compute it. Thread-safe.
 class SharedBatch {
  public:
   enum class RecordKind : uint8_t {
@@ -97,7 +98,10 @@ class SharedBatch {
                                   std::string_view variant) const;
   void add_message(const Change& change, uint64_t format_id, std::string_view variant,
                    std::string_view bytes) const;
-  std::shared_ptr<const Output> find_output(uint64_t format_id, size_t index) const;
+
+  // If this returns null, the caller must call add_output soon, with an `end_index` of `index` if
+  // it has nothing to share. Later callers can wait briefly for that.
+  std::shared_ptr<const Output> claim_output(uint64_t format_id, size_t index) const;
   void add_output(uint64_t format_id, size_t index, Output output) const;
 
  private:
@@ -112,6 +116,11 @@ class SharedBatch {
   struct ChangeResults {
     std::atomic<const Rows*> rows = nullptr;
     std::atomic<const Message*> messages = nullptr;
+  };
+
+  struct OutputEntry {
+    std::shared_ptr<const Output> output;
+    bool is_claimed = true;
   };
 
   RecordKind parse_transaction(Record& record);
@@ -130,8 +139,8 @@ class SharedBatch {
   mutable std::atomic<size_t> memory_size_ = 0;
 
   mutable Mutex mutex_;
-  mutable absl::flat_hash_map<std::pair<uint64_t, size_t>, std::shared_ptr<const Output>> outputs_
-      GUARDED_BY(mutex_);
+  mutable absl::flat_hash_map<std::pair<uint64_t, size_t>, OutputEntry> outputs_ GUARDED_BY(mutex_);
+  mutable runtime::WaitQueue output_added_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::decoding

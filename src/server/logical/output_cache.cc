@@ -62,11 +62,8 @@ void OutputCache::record_step(size_t end_index, const decoding::OutputDependenci
 
 void OutputCache::finish_recording() {
   if (is_recording()) {
-    Output output = std::exchange(output_, {});
-    if (output.end_index != start_index_) {
-      output.bytes.resize(step_offset_);
-      batch_->add_output(*format_id_, start_index_, std::move(output));
-    }
+    output_.bytes.resize(step_offset_);
+    batch_->add_output(*format_id_, start_index_, std::exchange(output_, {}));
     batch_ = nullptr;
   }
 }

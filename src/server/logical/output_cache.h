@@ -25,12 +25,16 @@ class OutputCache {
   explicit OutputCache(const std::vector<std::string>& description)
       : format_id_(intern_format(description)) {}
 
+  OutputCache(const OutputCache&) = delete;
+  OutputCache& operator=(const OutputCache&) = delete;
+  ~OutputCache() { finish_recording(); }
+
   bool has_other_streams() const { return format_id_.use_count() > 1; }
 
-  // Returns null or the output that starts at the record `index`.
-  std::shared_ptr<const Output> find_output(const decoding::SharedBatch& batch,
-                                            size_t index) const {
-    return batch.find_output(*format_id_, index);
+  // Returns the output that starts at the record `index`. After null, call start_recording.
+  std::shared_ptr<const Output> claim_output(const decoding::SharedBatch& batch,
+                                             size_t index) const {
+    return batch.claim_output(*format_id_, index);
   }
 
   void start_recording(std::shared_ptr<const decoding::SharedBatch> batch, size_t index,

@@ -401,7 +401,7 @@ class WalSender final : private decoding::MessageSink {
   bool decode_step(Lsn limit_lsn) {
     if (const auto& batch = reader_.enter_batch(batch_cache_, limit_lsn);
         batch && !output_cache_.is_recording() && output_cache_.has_other_streams()) {
-      const auto output = output_cache_.find_output(*batch, reader_.get_batch_index());
+      const auto output = output_cache_.claim_output(*batch, reader_.get_batch_index());
       if (output && reader_.get_decoder().can_reuse_output(output->dependencies)) {
         write_shared_output(*output,
                             batch->get_records()[output->last_message_index].contents.start_lsn);
