@@ -7,6 +7,11 @@
 namespace walshift::catalog {
 namespace {
 
+bool has_replica_identity(const Table& table) {
+  return table.replica_identity == ReplicaIdentity::kFull ||
+         table.find_replica_identity_index() != nullptr;
+}
+
 // Returns the error detail if `publication` conflicts with the replica identity of `table`.
 const char* find_identity_conflict(const Table& table, const Publication& publication) {
   const PublicationTable* listed_entry = publication.find_table(table.oid);
@@ -17,10 +22,9 @@ const char* find_identity_conflict(const Table& table, const Publication& public
       return "Replica identity must not contain unpublished generated columns.";
     }
   }
-  for (const AttributeNumber number : entry.row_filter_columns) {
-    if (!table.is_replica_identity_column(number)) {
-      return "Column used in the publication WHERE expression is not part of the replica identity.";
-    }
+  // A rich record has the whole old row, so unlike in PostgreSQL a filter can use any column.
+  if (!entry.row_filter_columns.empty() && !has_replica_identity(table)) {
+    return "The table of a publication WHERE expression has no replica identity.";
   }
   const auto is_omitted = [&](AttributeNumber number) {
     return !absl::c_linear_search(entry.columns, number);
@@ -52,8 +56,7 @@ void check_replica_identity(const Catalog& catalog, const Table& table, RowOpera
           .with_detail(detail);
     }
   }
-  if (is_published && table.replica_identity != ReplicaIdentity::kFull &&
-      table.find_replica_identity_index() == nullptr) {
+  if (is_published && !has_replica_identity(table)) {
     throw Error(
         sql_state::kObjectNotInPrerequisiteState,
         "cannot {} table \"{}\" because it does not have a replica identity and publishes {}", verb,

@@ -22,24 +22,6 @@ void assign_copy(slot::BackfillState& state, Oid table_oid, std::optional<TableC
   }
 }
 
-// Returns the tables whose storage or selection `changes` can affect, and possibly other objects.
-std::set<Oid> list_affected_oids(const catalog::Catalog& old_catalog,
-                                 const catalog::Catalog& catalog,
-                                 std::span<const catalog::Change> changes) {
-  std::set<Oid> oids;
-  bool affects_all_tables = catalog.get_publications_id() != old_catalog.get_publications_id();
-  for (const catalog::Change& change : changes) {
-    oids.insert(change.oid);
-    affects_all_tables |= std::holds_alternative<catalog::SchemaPtr>(change.object);
-  }
-  if (affects_all_tables) {
-    for (const auto& [oid, table] : catalog.list_tables()) {
-      oids.insert(oid);
-    }
-  }
-  return oids;
-}
-
 }  // namespace
 
 BackfillTracker::BackfillTracker(const slot::Slot& slot, const catalog::History& history)

@@ -4,8 +4,10 @@
 
 #include "decoding/backfill_writer.h"
 #include "decoding/change_values.h"
+#include "decoding/ddl_message.h"
 #include "decoding/output_plugin.h"
 #include "decoding/shared_batch.h"
+#include "decoding/table_selection.h"
 #include "runtime/task.h"
 #include "transaction/keys.h"
 #include "transaction/record/chunk_reader.h"
@@ -90,6 +92,9 @@ class Decoder::Implementation {
       : history_(history),
         state_(std::move(state)),
         plugin_(get_plugin_factory(plugin_name)(state_, options)) {
+    if (!state_.is_dry_run && state_.environment.has_ddl_messages) {
+      ddl_message_.emplace(state_.environment, make_selection_options(options));
+    }
     if (!state_.is_dry_run && plugin_->can_filter_fail(true)) {
       StreamState dry_run_state{discarding_sink_, state_.environment, true};
       dry_run_state.environment.backfill = nullptr;
@@ -252,12 +257,30 @@ class Decoder::Implementation {
   // A shard omits the transactions that have nothing for it, which are most of them.
   void begin_transaction() {
     has_begun_ = false;
-    if (!shard_.is_set()) {
+    if (!shard_.is_set() && !plugin_->needs_origin()) {
       start_output();
     }
   }
 
+  // The message has the LSN of a catalog change, which no other message uses.
+  void send_ddl_message() {
+    if (!ddl_message_ || !ddl_message_->has_changes()) [[likely]] {
+      return;
+    }
+    if (const std::string content = ddl_message_->take_message(); !content.empty()) {
+      const Lsn change_lsn = std::exchange(state_.change_lsn, ddl_message_->get_last_lsn());
+      send_begin_once().write_logical_message({.prefix = kDdlMessagePrefix, .content = content});
+      state_.change_lsn = change_lsn;
+    }
+  }
+
+  // Sends what must precede a change.
   OutputPlugin& start_output() {
+    send_ddl_message();
+    return send_begin_once();
+  }
+
+  OutputPlugin& send_begin_once() {
     if (!std::exchange(has_begun_, true)) {
       plugin_->begin_transaction();
     }
@@ -394,6 +417,7 @@ class Decoder::Implementation {
   }
 
   void commit_transaction() {
+    send_ddl_message();
     if (is_copying()) {
       if (std::vector<Oid> oids = backfill_->finish_transaction(*state_.catalog); !oids.empty()) {
         // In a chunked transaction, change_lsn is still that of the last entry.
@@ -402,9 +426,10 @@ class Decoder::Implementation {
       }
     }
     state_.change_lsn = state_.end_lsn;
-    if (has_begun_) {
-      plugin_->commit_transaction();
+    if (has_begun_ || !shard_.is_set()) {
+      send_begin_once().commit_transaction();
     }
+    state_.origin.id = 0;
   }
 
   void set_catalog(catalog::CatalogPtr catalog) {
@@ -440,10 +465,17 @@ class Decoder::Implementation {
     if (backfill_ != nullptr) {
       backfill_->apply_catalog_changes(*state_.catalog, *catalog, changes);
     }
+    if (ddl_message_) {
+      ddl_message_->add_changes(state_.catalog, catalog, changes, state_.change_lsn);
+    }
     set_catalog(std::move(catalog));
   }
 
   void decode_truncation(const transaction::Truncation& truncation) {
+    if (ddl_message_) {
+      ddl_message_->add_truncation(truncation.table_oids);
+      send_ddl_message();
+    }
     if (backfill_ != nullptr) {
       backfill_->apply_truncation(truncation);
     }
@@ -454,6 +486,7 @@ class Decoder::Implementation {
   }
 
   void replace_publications(std::string_view encoded) {
+    send_ddl_message();  // The replacement is no change of this transaction.
     std::vector<catalog::Change> changes;
     for (const auto& [oid, publication] : state_.catalog->get_publications()) {
       changes.push_back(catalog::make_drop_change(oid));
@@ -477,6 +510,10 @@ class Decoder::Implementation {
       case EntryType::kSessionTag:
       case EntryType::kPutValue:
       case EntryType::kRetireValue:
+        return;
+      case EntryType::kOrigin:
+        state_.origin = transaction::decode_origin(entry.value);
+        omits_changes_ = state_.origin.id != 0 && plugin_->omits_origin(state_.origin.id);
         return;
       case EntryType::kCatalogChange:
         return change_catalog(entry.value);
@@ -537,6 +574,7 @@ class Decoder::Implementation {
   BackfillTracker* const backfill_ = state_.environment.backfill;
   BackfillWriter backfill_writer_{state_, *plugin_, *values_};
   std::string erased_key_;  // For select_rows: the old key, if the next entry is a key update.
+  std::optional<DdlMessageBuilder> ddl_message_;
   std::optional<transaction::ChunkReader> chunk_reader_;
   // The part of a single record that is left for continue_transaction.
   std::string remaining_payload_;

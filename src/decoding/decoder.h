@@ -79,6 +79,7 @@ struct DecoderEnvironment {
   bool is_cluster_slot = true;
   Lsn slot_start_lsn = kInvalidLsn;
   slot::Shard shard;
+  bool has_ddl_messages = false;  // Requires `format_default`.
   // Equal in decoders that have the same plugin, `format_options` and options, apart from those
   // that select tables. Required for a SharedBatch.
   uint64_t message_format_id = 0;

@@ -37,13 +37,14 @@ struct StreamState {
   MessageSink& sink;
   DecoderEnvironment environment;
   bool is_dry_run = false;     // Only the errors of publication filters matter.
-  bool is_local_only = false;  // Omits the changes that subscriptions have applied.
+  bool is_local_only = false;  // Omits the changes of subscriptions and replication origins.
   bool has_backfill = false;   // The slot is a backfill slot, or has had a resync.
   catalog::CatalogPtr catalog;
   // If set, its publications apply to the current transaction in addition to those of `catalog`.
   // Only for WritePublications::has_later_slot.
   catalog::CatalogPtr commit_catalog;
   transaction::CommitHeader commit;
+  transaction::Origin origin;    // Of the current change.
   Lsn change_lsn = kInvalidLsn;  // Distinct for each change.
   Lsn end_lsn = kInvalidLsn;
 
@@ -88,6 +89,10 @@ class OutputPlugin {
 
   // True if a publication filter could throw in a transaction that starts with `state.catalog`.
   virtual bool can_filter_fail(bool /*changes_catalog*/) const { return false; }
+
+  virtual bool omits_origin(uint32_t /*origin_id*/) const { return state_.is_local_only; }
+  // If true, begin_transaction waits for the first change, and so for its origin.
+  virtual bool needs_origin() const { return false; }
 
   virtual void begin_transaction() = 0;
   virtual void write_row_change(const RowChange& change) = 0;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <set>
 
+#include "decoding/ddl_message.h"
 #include "decoding/publication_filter.h"
 #include "types/identifier.h"
 
@@ -208,7 +209,8 @@ class PgoutputPlugin final : public OutputPlugin {
   }
 
   void write_logical_message(const transaction::LogicalMessage& message) override {
-    if (!settings_.includes_messages) {
+    if (!settings_.includes_messages &&
+        !(state_.environment.has_ddl_messages && message.prefix == kDdlMessagePrefix)) {
       return;
     }
     if (message.is_transactional) {
@@ -296,6 +298,12 @@ class PgoutputPlugin final : public OutputPlugin {
     writer_.write_big_endian(state_.commit.commit_time);
     writer_.write_big_endian(state_.get_protocol_xid());
     send_output();
+    if (state_.origin.id != 0 && !state_.is_local_only) {
+      output_ += 'O';
+      writer_.write_big_endian(kInvalidLsn);  // The commit's LSN at the origin.
+      append_string(state_.origin.name);
+      send_output(/*is_metadata=*/true);
+    }
   }
 
   void send_relation_once(const catalog::Table& table, TableState& table_state,

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -17,6 +18,9 @@ struct PublicationRule {
   std::string row_filter;                         // Empty selects all rows.
   std::vector<catalog::AttributeNumber> row_filter_columns;
 
+  bool includes_column(catalog::AttributeNumber number) const {
+    return columns.empty() || std::ranges::binary_search(columns, number);
+  }
   bool operator==(const PublicationRule&) const = default;
 };
 

@@ -18,11 +18,6 @@ bool has_column(const catalog::Table& table, catalog::AttributeNumber number) {
   return std::cmp_less_equal(number, table.columns.size()) && !table.get_column(number).is_dropped;
 }
 
-// A rule without columns is that of a plugin without publications.
-bool includes_column(const PublicationRule& rule, catalog::AttributeNumber number) {
-  return rule.columns.empty() || std::ranges::binary_search(rule.columns, number);
-}
-
 // Returns the row filter of each rule, with those of its columns that `other_table` has too.
 auto list_contents(std::vector<PublicationRule> rules, const catalog::Table& other_table) {
   std::set<std::pair<std::string, std::vector<catalog::AttributeNumber>>> contents;
@@ -61,6 +56,24 @@ slot::SelectionOptions make_selection_options(const PluginOptions& options) {
     }
   }
   return selection;
+}
+
+std::set<Oid> list_affected_oids(const catalog::Catalog& old_catalog,
+                                 const catalog::Catalog& catalog,
+                                 std::span<const catalog::Change> changes) {
+  std::set<Oid> oids;
+  bool affects_all_tables = catalog.get_publications_id() != old_catalog.get_publications_id();
+  for (const catalog::Change& change : changes) {
+    oids.insert(change.oid);
+    affects_all_tables |= std::holds_alternative<catalog::SchemaPtr>(change.object) ||
+                          std::holds_alternative<catalog::EnumPtr>(change.object);
+  }
+  if (affects_all_tables) {
+    for (const auto& [oid, table] : catalog.list_tables()) {
+      oids.insert(oid);
+    }
+  }
+  return oids;
 }
 
 TableSelection::TableSelection(const slot::SelectionOptions& options,
@@ -117,7 +130,7 @@ bool TableSelection::has_added_values(const catalog::Table& table,
     return std::cmp_greater(column.number, old_table.columns.size()) && !column.is_dropped &&
            !types::decode_field(table.missing_values, column.number).is_null() &&
            std::ranges::any_of(list_rules(table), [&](const PublicationRule& rule) {
-             return includes_column(rule, column.number);
+             return rule.includes_column(column.number);
            });
   });
 }
@@ -130,7 +143,8 @@ bool TableSelection::can_update_rows(const catalog::Table& table,
   return index != nullptr && old_index != nullptr && index->columns == old_index->columns &&
          std::ranges::all_of(list_rules(table), [&](const PublicationRule& rule) {
            return (!publications_ || (rule.actions.has_insert && rule.actions.has_update)) &&
-                  std::ranges::all_of(index->columns, std::bind_front(includes_column, rule));
+                  std::ranges::all_of(index->columns,
+                                      std::bind_front(&PublicationRule::includes_column, &rule));
          });
 }
 

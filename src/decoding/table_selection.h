@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <set>
+#include <span>
 
 #include "decoding/publication_set.h"
 #include "decoding/wal2json_settings.h"
@@ -12,11 +14,19 @@ namespace walshift::decoding {
 // have the same result.
 slot::SelectionOptions make_selection_options(const PluginOptions& options);
 
+// Returns the tables whose definition or selection `changes` can affect, and possibly other
+// objects.
+std::set<Oid> list_affected_oids(const catalog::Catalog& old_catalog,
+                                 const catalog::Catalog& catalog,
+                                 std::span<const catalog::Change> changes);
+
 // The tables of one catalog that a stream with `options` delivers. `catalog` must outlive it.
 class TableSelection {
  public:
   TableSelection(const slot::SelectionOptions& options, const catalog::Catalog& catalog);
 
+  // Without publications, a selected table has one empty rule.
+  std::vector<PublicationRule> list_rules(const catalog::Table& table) const;
   bool contains(const catalog::Table& table) const { return !list_rules(table).empty(); }
 
   // True if a consumer that has `old_table` under `old_selection` has the rows and columns that
@@ -31,8 +41,6 @@ class TableSelection {
   bool can_update_rows(const catalog::Table& table, const catalog::Table& old_table) const;
 
  private:
-  std::vector<PublicationRule> list_rules(const catalog::Table& table) const;
-
   const catalog::Catalog& catalog_;
   std::optional<PublicationSet> publications_;  // For pgoutput.
   Wal2jsonSettings::NameFilter name_filter_;

@@ -58,6 +58,11 @@ class Wal2jsonPlugin : public OutputPlugin {
     return get_layout(table).is_selected ? RowSelection::kAll : RowSelection::kNone;
   }
 
+  bool omits_origin(uint32_t origin_id) const final {
+    return settings_.omitted_origin_ids.contains(origin_id);
+  }
+  bool needs_origin() const final { return settings_.includes_origin; }
+
   bool sends_empty_transactions() const final {
     return settings_.format_version == 1 || settings_.includes_transaction;
   }
@@ -161,7 +166,7 @@ class Wal2jsonPlugin : public OutputPlugin {
       write_transaction_member("timestamp", '"' + state_.format_commit_time() + '"');
     }
     if (settings_.includes_origin) {
-      write_transaction_member("origin", "0");
+      write_transaction_member("origin", std::to_string(state_.origin.id));
     }
   }
 

@@ -143,7 +143,12 @@ Wal2jsonSettings::Wal2jsonSettings(const PluginOptions& options) {
     } else if (option.name == "filter-msg-prefixes") {
       message_prefixes.excluded = parse_prefixes(option);
     } else if (option.name == "filter-origins") {
-      split_list(option);  // No transaction has a replication origin.
+      // As in wal2json, an element that is no number matches no origin.
+      for (const std::string_view element : split_list(option)) {
+        if (uint32_t id = 0; absl::SimpleAtoi(std::string(element), &id)) {
+          omitted_origin_ids.insert(id);
+        }
+      }
     } else if (option.name == "include-unchanged-toast") {
       throw Error(sql_state::kInvalidName, "parameter \"{}\" was deprecated", option.name);
     } else {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,7 @@ struct Wal2jsonSettings {
   catalog::PublishedActions actions{true, true, true, true};
   NameFilter tables;
   NameFilter message_prefixes;
+  std::set<uint32_t> omitted_origin_ids;
 };
 
 }  // namespace walshift::decoding

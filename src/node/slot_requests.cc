@@ -179,7 +179,7 @@ void SlotService::release_slot(Scope scope, slot::SessionId session, const std::
 
 // Other nodes do not know this node's local slots, and can give a cluster slot the same name.
 // Guessing which one a consumer means could skip transactions.
-Scope SlotService::resolve_scope(SlotUser user, const std::string& name) const {
+Scope SlotService::resolve_scope(const SlotUser& user, const std::string& name) const {
   const LockGuard lock(mutex_);
   if (user.chosen_scope && state_machine_.was_name_ambiguous(name)) {
     return *user.chosen_scope;  // A repeated drop must not remove the other slot.
@@ -198,7 +198,7 @@ Scope SlotService::resolve_scope(SlotUser user, const std::string& name) const {
   return *user.chosen_scope;
 }
 
-slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation,
+slot::Slot SlotService::create_slot(const SlotUser& user, const SlotCreation& creation,
                                     const runtime::Transport& client) {
   slot::validate_slot_name(creation.name);
   const Scope scope =
@@ -221,7 +221,10 @@ slot::Slot SlotService::create_slot(SlotUser user, const SlotCreation& creation,
                                .role_oid = user.role_oid,
                                .backfill = {creation.has_backfill ? slot::BackfillMode::kWaiting
                                                                   : slot::BackfillMode::kNone},
-                               .shard = creation.shard});
+                               .shard = creation.shard,
+                               .has_ddl_messages = creation.has_ddl_messages,
+                               .owner_role_oid = creation.owner_role_oid,
+                               .permitted_role_oids = user.permitted_role_oids});
     runtime::pause_at_injection_point("creation_after_request");
     wait_for_start_position(*pending);
     slot::unwrap_result(pending->result);
@@ -289,7 +292,7 @@ void SlotService::undo_creation(const SlotCreationId& creation) {
   } while (wait_for_release(result, /*is_unlimited=*/true));
 }
 
-void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if_active,
+void SlotService::drop_slot(const SlotUser& user, const std::string& name, bool wait_if_active,
                             const runtime::Transport& client) {
   const slot::SessionId session{options_.node_id, user.process_id};
   // Once the drop has waited for a slot, it applies to no later one of that name.
@@ -299,10 +302,12 @@ void SlotService::drop_slot(SlotUser user, const std::string& name, bool wait_if
     runtime::check_interrupts();
     const TimePoint start_time = get_monotonic_time();
     const Term term = replicator_.get_status().leadership.term;
-    const slot::Result result = commit_command(scope, {.operation = Operation::kDrop,
-                                                       .session = session,
-                                                       .name = name,
-                                                       .confirmed_lsn = creation_limit_lsn});
+    const slot::Result result =
+        commit_command(scope, {.operation = Operation::kDrop,
+                               .session = session,
+                               .name = name,
+                               .confirmed_lsn = creation_limit_lsn,
+                               .permitted_role_oids = user.permitted_role_oids});
     if (result.outcome == Outcome::kOutdated) {
       // After a fault, the client may have given up on this drop and created the slot itself.
       if (creation_limit_lsn != kInvalidLsn || last_outage_time_.load() >= start_time ||
@@ -371,14 +376,23 @@ void SlotService::wait_for_pending_releases() {
   }
 }
 
-void SlotService::resync_table(SlotUser user, const slot::Slot& slot, Oid table_oid) {
+void SlotService::resync_table(const SlotUser& user, const slot::Slot& slot, Oid table_oid) {
   slot::unwrap_result(commit_command(
       Scope::kCluster, {.operation = Operation::kBackfill,
                         .session = {options_.node_id, user.process_id},
                         .name = slot.name,
                         .backfill_request = {.action = slot::BackfillAction::kResync,
                                              .slot_create_lsn = slot.create_record_lsn,
-                                             .table_oid = table_oid}}));
+                                             .table_oid = table_oid},
+                        .permitted_role_oids = user.permitted_role_oids}));
+}
+
+void SlotService::set_owner(const SlotUser& user, const std::string& name, Oid owner_role_oid) {
+  slot::unwrap_result(
+      commit_command(resolve_scope(user, name), {.operation = Operation::kSetOwner,
+                                                 .session = {options_.node_id, user.process_id},
+                                                 .name = name,
+                                                 .owner_role_oid = owner_role_oid}));
 }
 
 bool SlotService::signal_active_session(int32_t process_id, const slot::Slot& slot,
@@ -553,7 +567,7 @@ SlotStatistics SlotService::get_statistics(const std::string& name) const {
              : SlotStatistics{entry->second->transaction_count, entry->second->byte_count};
 }
 
-slot::Slot SlotService::get_slot(SlotUser user, const std::string& name) {
+slot::Slot SlotService::get_slot(const SlotUser& user, const std::string& name) {
   const Scope scope = resolve_scope(user, name);
   if (scope == Scope::kCluster) {
     if (is_isolated()) {
@@ -569,7 +583,8 @@ slot::Slot SlotService::get_slot(SlotUser user, const std::string& name) {
              : slot::unwrap_result({Outcome::kNotFound, {.name = name}});
 }
 
-SlotService::Acquisition::Acquisition(SlotService& service, SlotUser user, const std::string& name)
+SlotService::Acquisition::Acquisition(SlotService& service, const SlotUser& user,
+                                      const std::string& name)
     : service_(service),
       session_{service.options_.node_id, user.process_id},
       is_replication_(user.is_replication),
@@ -582,10 +597,12 @@ SlotService::Acquisition::Acquisition(SlotService& service, SlotUser user, const
   slot::Result result;
   do {
     try {
-      result = service_.execute_command(slot_.scope, {.operation = Operation::kAcquire,
-                                                      .session = session_,
-                                                      .name = name,
-                                                      .role_oid = user.role_oid});
+      result =
+          service_.execute_command(slot_.scope, {.operation = Operation::kAcquire,
+                                                 .session = session_,
+                                                 .name = name,
+                                                 .role_oid = user.role_oid,
+                                                 .permitted_role_oids = user.permitted_role_oids});
     } catch (const Error&) {
       service_.release_slot(slot_.scope, session_, name, kReleaseTimeoutAfterError);
       throw;

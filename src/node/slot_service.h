@@ -63,6 +63,7 @@ struct SlotUser {
   Oid role_oid = kInvalidOid;
   std::optional<slot::Scope> chosen_scope;  // Selects between two slots of one name.
   bool is_replication = false;
+  std::vector<Oid> permitted_role_oids;  // See slot::Command.
 };
 
 struct SlotCreation {
@@ -73,6 +74,8 @@ struct SlotCreation {
   bool is_temporary = false;
   bool has_backfill = false;
   slot::Shard shard;
+  bool has_ddl_messages = false;
+  Oid owner_role_oid = kInvalidOid;
 
   // Runs between the two phases; an exception aborts the creation. Except for a copy, the snapshot
   // has exactly the transactions that the slot will not deliver.
@@ -105,7 +108,7 @@ class SlotService final : private slot::Environment {
   class Acquisition {
    public:
     // Blocks until the acquisition is committed. Throws 42704, 55000, 55006 or a fatal 08007.
-    Acquisition(SlotService& service, SlotUser user, const std::string& name);
+    Acquisition(SlotService& service, const SlotUser& user, const std::string& name);
     Acquisition(const Acquisition&) = delete;
     Acquisition& operator=(const Acquisition&) = delete;
 
@@ -242,10 +245,10 @@ class SlotService final : private slot::Environment {
 
   // Both block, also for a pending release, and omit slots whose creation has not finished.
   std::vector<slot::Slot> list_slots();
-  slot::Slot get_slot(SlotUser user, const std::string& name);  // Throws 42704.
+  slot::Slot get_slot(const SlotUser& user, const std::string& name);  // Throws 42704.
 
   // Returns the scope in which `user` means `name`. Throws 55000 if that is ambiguous.
-  slot::Scope resolve_scope(SlotUser user, const std::string& name) const;
+  slot::Scope resolve_scope(const SlotUser& user, const std::string& name) const;
 
   // Returns the applied LSN, and the restart_lsn of a slot that is confirmed up to it.
   slot::SlotPosition get_applied_position();
@@ -268,15 +271,17 @@ class SlotService final : private slot::Environment {
 
   // The remaining methods block the calling task. `process_id` identifies its session. If the
   // outcome cannot be learned, they throw a fatal 08007; any other error means no effect.
-  slot::Slot create_slot(SlotUser user, const SlotCreation& creation,
+  slot::Slot create_slot(const SlotUser& user, const SlotCreation& creation,
                          const runtime::Transport& client);
   // For a creation whose client got an error elsewhere. Keeps a slot that a session has used.
   void undo_creation(const SlotCreationId& creation);
-  void drop_slot(SlotUser user, const std::string& name, bool wait_if_active,
+  void drop_slot(const SlotUser& user, const std::string& name, bool wait_if_active,
                  const runtime::Transport& client);
 
   // Logs the request to deliver the table `table_oid` again on the cluster slot `slot`.
-  void resync_table(SlotUser user, const slot::Slot& slot, Oid table_oid);
+  void resync_table(const SlotUser& user, const slot::Slot& slot, Oid table_oid);
+
+  void set_owner(const SlotUser& user, const std::string& name, Oid owner_role_oid);
 
   // Sends `signal`, which is kCancel or kTerminate, to the active session of the cluster slot
   // `slot`. Returns false if that session no longer uses the slot.

@@ -13,8 +13,8 @@ namespace {
 constexpr std::array kOperationNames = {"create",      "persist",   "acquire",    "advance",
                                         "release",     "drop",      "invalidate", "end_session",
                                         "revoke_node", "join",      "sync",       "restore",
-                                        "cancel",      "terminate", "backfill"};
-static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kBackfill) + 1);
+                                        "cancel",      "terminate", "backfill",   "set_owner"};
+static_assert(kOperationNames.size() == static_cast<size_t>(Operation::kSetOwner) + 1);
 
 std::string_view get_prevention_hint(Invalidation invalidation) {
   switch (invalidation) {
@@ -130,6 +130,10 @@ Slot unwrap_result(Result result) {
                   slot.name, slot.get_active_session().process_id)
           .with_detail(
               fmt::format("That session runs on node {}.", slot.get_active_session().node_id));
+    case Outcome::kNotPermitted:
+      throw Error(sql_state::kInsufficientPrivilege, "must be owner of replication slot \"{}\"",
+                  slot.name)
+          .with_hint("A superuser can change the owner with walshift_set_slot_owner.");
     case Outcome::kInvalidated:
       throw make_invalidation_error(slot);
     case Outcome::kLevelInsufficient:

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "slot/slot.h"
 
@@ -24,11 +25,12 @@ enum class Operation : uint8_t {
   kCancel,   // Cancels the statement of `target` if that is the slot's active session.
   kTerminate,  // Ends `target` if that is the slot's active session.
   kBackfill,   // Logs `backfill_request` for the readers of the slot.
+  kSetOwner,   // Assigns `owner_role_oid`.
 };
 
 constexpr bool is_defined(Operation operation, FormatVersion version) {
   if (version >= kFormatVersion4) {
-    return operation <= Operation::kBackfill;
+    return operation <= Operation::kSetOwner;
   }
   return operation <= (version == kFormatVersion1 ? Operation::kRestore : Operation::kTerminate);
 }
@@ -64,14 +66,20 @@ struct Command {
 
   BackfillState backfill;  // kCreate and kAdvance: the state at the new confirmed_lsn.
   BackfillRequest backfill_request;
-  Shard shard;  // kCreate. Without one, a copy has its source's.
+  Shard shard;                       // kCreate. Without one, a copy has its source's.
+  bool has_ddl_messages = false;     // kCreate. A copy also has those of its source.
+  Oid owner_role_oid = kInvalidOid;  // kCreate and kSetOwner.
+  // Unless it is empty, the command applies only to a slot or source of one of these roles, or
+  // none.
+  std::vector<Oid> permitted_role_oids;
 
   auto get_fields() {
     return std::tie(codec::version_1::kVarints, operation, session, name, plugin, source_name,
                     is_temporary, restart_lsn, confirmed_lsn, invalidation, time, sequence_number,
                     incarnation, previous_incarnation, codec::kSinceVersion2, role_oid,
                     is_release_pending, is_caught_up, target, codec::kSinceVersion3, is_rollback,
-                    codec::kSinceVersion4, backfill, backfill_request, shard);
+                    codec::kSinceVersion4, backfill, backfill_request, shard, has_ddl_messages,
+                    owner_role_oid, permitted_role_oids);
   }
 };
 
@@ -101,6 +109,7 @@ enum class Outcome : uint8_t {
   kLevelInsufficient,  // Local scope needs rich mode, which only a primary can turn on.
   kAborted,            // A term change or a revocation removed the unfinished slot.
   kOutdated,           // kDrop: the slot is newer than the command.
+  kNotPermitted,
 };
 
 struct Result {

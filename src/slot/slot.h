@@ -93,6 +93,9 @@ struct Slot {
   Lsn last_backfill_lsn = kInvalidLsn;  // The end of the last request that applies to the slot.
   std::vector<BackfillSource> backfill_sources;
   Shard shard;
+  bool has_ddl_messages = false;
+  // The role that may use the slot. Any role may use one from before cluster version 4.
+  Oid owner_role_oid = kInvalidOid;
 
   // Lower values have no effect. `new_backfill` is the state at `new_confirmed_lsn`.
   void raise_positions(Lsn new_restart_lsn, Lsn new_confirmed_lsn,
@@ -110,7 +113,8 @@ struct Slot {
                     restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since,
                     codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn,
                     codec::kSinceVersion3, create_record_lsn, start_lsn, was_acquired,
-                    codec::kSinceVersion4, backfill, last_backfill_lsn, backfill_sources, shard);
+                    codec::kSinceVersion4, backfill, last_backfill_lsn, backfill_sources, shard,
+                    has_ddl_messages, owner_role_oid);
   }
 };
 

@@ -10,6 +10,12 @@ bool is_available(const Slot& slot, SessionId session) {
          (!slot.owner.is_set() || slot.owner == session);
 }
 
+bool is_permitted(const Slot& slot, const Command& command) {
+  const std::vector<Oid>& oids = command.permitted_role_oids;
+  return oids.empty() || slot.owner_role_oid == kInvalidOid ||
+         std::ranges::find(oids, slot.owner_role_oid) != oids.end();
+}
+
 bool is_being_created(const Slot& slot, SessionId session) {
   return slot.state != State::kReady && slot.owner == session;
 }
@@ -130,6 +136,9 @@ Result SlotSet::update_slot(const Command& command, SlotPosition position) {
             {.name = command.name}};
   }
   Slot& slot = entry->second;
+  if (!is_permitted(slot, command)) {
+    return {Outcome::kNotPermitted, slot};
+  }
   Outcome outcome = Outcome::kSuccess;
   bool is_removed = false;
   switch (command.operation) {
@@ -163,6 +172,9 @@ Result SlotSet::update_slot(const Command& command, SlotPosition position) {
     case Operation::kBackfill:
       outcome = add_backfill_request(slot, command.backfill_request, position.lsn);
       break;
+    case Operation::kSetOwner:
+      slot.owner_role_oid = command.owner_role_oid;
+      break;
     case Operation::kCancel:
     case Operation::kTerminate:
       if (slot.state != State::kReady || slot.get_active_session() != command.target) {
@@ -189,7 +201,9 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
             .owner = command.session,
             .role_oid = command.role_oid,
             .backfill = command.backfill,
-            .shard = command.shard};
+            .shard = command.shard,
+            .has_ddl_messages = command.has_ddl_messages,
+            .owner_role_oid = command.owner_role_oid};
   if (position.is_version_3 && scope_ == Scope::kCluster) {
     slot.create_record_lsn = position.lsn;
   }
@@ -204,12 +218,16 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
     if (source == nullptr || source->state != State::kReady) {
       return {Outcome::kNotFound, {.name = command.source_name}};
     }
+    if (!is_permitted(*source, command)) {
+      return {Outcome::kNotPermitted, *source};
+    }
     if (!source->is_valid()) {
       return {Outcome::kInvalidated, *source};
     }
     start_slot(slot, {source->confirmed_lsn, source->restart_lsn, source->activation_lsn});
     slot.start_lsn = source->start_lsn;
     slot.shard = command.shard.is_set() ? command.shard : source->shard;
+    slot.has_ddl_messages |= source->has_ddl_messages;
     inherit_backfill(slot, *source);
   } else if (position.activation_lsn != kInvalidLsn) {
     start_slot(slot, position);

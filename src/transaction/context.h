@@ -17,6 +17,8 @@ class WriteState;
 
 enum class IsolationLevel { kReadCommitted, kRepeatableRead };
 
+struct Origin;
+
 struct TransactionOptions {
   // The node's writable term. With 0, as on a standby, writes throw 25006 and reads take no locks.
   Term term = 0;
@@ -32,7 +34,8 @@ struct TransactionOptions {
   // xid 0, for which consumers get nothing.
   bool is_maintenance = false;
   // While no writer is SERIALIZABLE, PostgreSQL too runs such a reader exactly as REPEATABLE READ.
-  bool is_serializable = false;  // Writes throw 0A000.
+  bool is_serializable = false;          // Writes throw 0A000.
+  std::shared_ptr<const Origin> origin;  // If set, the replication origin of the next writes.
 };
 
 // The options of one transaction, and the resources that its parts create on first use.

@@ -45,11 +45,24 @@ void PublicationTracker::track_first_write() {
   }
 }
 
+void PublicationTracker::track_origin() {
+  const std::shared_ptr<const Origin>& origin = context_.get_options().origin;
+  if (origin != state_.origin || state_.is_origin_unknown) [[unlikely]] {
+    context_.get_write_state().add_keyless_write(EntryType::kOrigin,
+                                                 encode_origin(origin ? *origin : Origin()));
+    state_.origin = origin;
+    state_.has_origin_entry = true;
+    state_.is_origin_unknown = false;
+  }
+}
+
 // As in PostgreSQL, the newest publications apply at every isolation level.
 void PublicationTracker::track_publications() {
   if (state_.first_id == 0) {
-    return track_first_write();
+    track_first_write();
+    return track_origin();
   }
+  track_origin();
   const Database& database = context_.get_database();
   const uint64_t id = database.get_publications_id();
   if (std::exchange(state_.last_id, id) == id) {

@@ -6,7 +6,8 @@
 
 namespace walshift::transaction {
 
-// Records the publications under which rows were written, if they change before the commit.
+// Records the publications under which rows were written, if they change before the commit, and
+// their replication origin.
 class PublicationTracker {
  public:
   PublicationTracker(TransactionContext& context, Visibility& visibility)
@@ -21,8 +22,10 @@ class PublicationTracker {
   // Appends the publications of the first write to a rich commit record that needs them.
   void encode_first_entry(std::string& payload) const;
 
-  // Call it after a rollback to a savepoint, which can remove a kLaterPublications entry.
+  // Call it after a rollback to a savepoint, which can remove a kLaterPublications or kOrigin
+  // entry.
   void invalidate_last_entry() {
+    state_.is_origin_unknown = state_.has_origin_entry;
     if (state_.last_id != state_.first_id) {
       state_.last_id = 0;
     }
@@ -31,6 +34,7 @@ class PublicationTracker {
 
  private:
   void track_first_write();
+  void track_origin();
 
   TransactionContext& context_;
   Visibility& visibility_;
@@ -40,7 +44,10 @@ class PublicationTracker {
     uint64_t first_id = 0;
     uint64_t last_id = 0;
     Lsn first_write_lsn = kInvalidLsn;
-    catalog::CatalogPtr first_catalog;  // Null if the retained catalog has `first_id`.
+    catalog::CatalogPtr first_catalog;     // Null if the retained catalog has `first_id`.
+    std::shared_ptr<const Origin> origin;  // Of the last entry.
+    bool has_origin_entry = false;
+    bool is_origin_unknown = false;
   } state_;
 };
 

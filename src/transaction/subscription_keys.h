@@ -15,6 +15,7 @@ inline constexpr catalog::StorageId kSubscriptionStorageId = 127;
 enum class SubscriptionKey : char {
   kClusterSetting = 'c',  // Shares the storage. A system identifier and a name follow.
   kDefinition = 'd',
+  kNamedOrigin = 'n',  // Shares the storage. A name follows, and the value is its id as a varint.
   kOrigin = 'o',  // Has no value. It is written before the applied changes of each transaction.
   kProgress = 'p',
   kTable = 't',

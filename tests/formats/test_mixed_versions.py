@@ -103,10 +103,22 @@ def test_backfill_is_refused(shared_primary):
         connection.execute("SELECT pg_drop_replication_slot('old')")
 
 
-def test_shard_is_refused(shared_primary):
+@pytest.mark.parametrize("setting", ["logical_slot_shard = '0/2'",
+                                     "logical_slot_ddl_messages = on"])
+def test_new_slot_setting_is_refused(shared_primary, setting):
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="version 4"):
-        shared_primary.execute("SET logical_slot_shard = '0/2';"
+        shared_primary.execute(f"SET {setting};"
                                "SELECT pg_create_logical_replication_slot('new', 'pgoutput')")
+
+
+def test_slots_have_no_owner_and_sessions_no_origin(shared_primary):
+    shared_primary.execute("CREATE ROLE consumer REPLICATION")
+    shared_primary.execute("SELECT pg_create_logical_replication_slot('old', 'pgoutput')")
+    for call in "walshift_set_slot_owner('old', 'consumer')", "pg_replication_origin_create('a')":
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="version 4"):
+            shared_primary.execute(f"SELECT {call}")
+    shared_primary.execute("SET ROLE consumer; SELECT pg_drop_replication_slot('old');"
+                           "RESET ROLE; DROP ROLE consumer")
 
 
 def test_no_new_function_can_be_stored(shared_primary):

@@ -28,6 +28,8 @@ void parse_entry(const transaction::Entry& entry) {
     transaction::decode_truncation(entry.value);
   } else if (entry.type == EntryType::kMessage) {
     transaction::decode_message(entry.value);
+  } else if (entry.type == EntryType::kOrigin) {
+    transaction::decode_origin(entry.value);
   } else if (entry.type == EntryType::kWritePublications) {
     ByteReader reader(transaction::decode_write_publications(entry.value).encoded_changes);
     catalog::decode_changes(reader);

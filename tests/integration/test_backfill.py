@@ -467,6 +467,7 @@ def test_rows_need_the_select_privilege(node):
     node.execute("CREATE ROLE reader REPLICATION; CREATE TABLE notes (id int PRIMARY KEY)")
     consumer = StrictConsumer("feed", "wal2json_2", {"add-tables": "public.items"})
     consumer.create_slot(node)
+    node.execute("SELECT walshift_set_slot_owner('feed', 'reader')")
     with node.connect() as connection:
         connection.execute("SET ROLE reader")
         with pytest.raises(psycopg.errors.InsufficientPrivilege, match="items"):
@@ -485,6 +486,7 @@ def test_rows_need_the_select_privilege(node):
 def test_slot_continues_once_an_unreadable_table_is_gone(node, statement):
     node.execute("DROP ROLE IF EXISTS outsider; CREATE ROLE outsider REPLICATION")
     consumer = StrictConsumer("feed", "pgoutput").create_slot(node)
+    node.execute("SELECT walshift_set_slot_owner('feed', 'outsider')")
     with node.connect() as connection:
         connection.execute("SET ROLE outsider")
         with pytest.raises(psycopg.errors.InsufficientPrivilege, match="items"):
@@ -499,6 +501,7 @@ def test_chunks_of_a_dropped_table_use_the_current_roles(node):
     consumer = StrictConsumer("feed", "pgoutput").create_slot(node)
     consumer.poll(node, "peek")
     node.execute("DROP TABLE items")
+    node.execute("SELECT walshift_set_slot_owner('feed', 'promoted')")
     with node.connect() as connection:
         connection.execute("SET ROLE promoted")
         with pytest.raises(psycopg.errors.InsufficientPrivilege, match="items"):

@@ -49,7 +49,10 @@ PRIVILEGED_STATEMENTS = [statement for _, statement in PRIVILEGED_CASES]
 WALSHIFT_CALLS = {
     "injection_points_attach": "'a', 'count'", "injection_points_detach": "'a'",
     "injection_points_hit_count": "'a'", "pg_sync_replication_slots": "",
-    "pg_stat_statements_reset": "",
+    "pg_stat_statements_reset": "", "walshift_set_slot_owner": "'missing', 'missing'",
+    "pg_replication_origin_create": "'any'", "pg_replication_origin_drop": "'missing'",
+    "pg_replication_origin_oid": "'missing'", "pg_replication_origin_session_is_setup": "",
+    "pg_replication_origin_session_reset": "", "pg_replication_origin_session_setup": "'missing'",
     "walshift_add_node": "9, '', ''", "walshift_remove_node": "'missing'",
     "walshift_alter_node": "'missing', 'a'", "walshift_resync_table": "'missing', 1",
     "walshift_set_cluster_setting": "'missing', ''", "walshift_reset_cluster_setting": "'missing'"}

@@ -31,7 +31,7 @@ CHANGES = [
     ("", "ADD TABLE {}", "DROP TABLE {}"),
     ("FOR TABLE {}", "DROP TABLE {}", "ADD TABLE {}"),
     ("FOR TABLE {} WHERE (id % 2 = 0)", "SET TABLE {} WHERE (id % 2 = 1)", "SET TABLE {}"),
-    ("FOR TABLE {}", "SET TABLE {} WHERE (a > 0)", "SET TABLE {} (a)"),
+    ("FOR TABLE {}", "SET TABLE {} WHERE (id > 20)", "SET TABLE {} (a)"),
     ("FOR TABLE {} (id, a)", "SET TABLE {} (id, b)", "SET TABLE {}"),
     ("FOR TABLE {} WITH (publish = 'insert')", "SET (publish = 'update, delete')",
      "SET (publish = 'truncate')"),

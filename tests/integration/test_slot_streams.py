@@ -145,6 +145,7 @@ def test_shared_output_has_the_type_names_of_each_role(node):
                     CREATE TABLE deals (stage sales.stage)""")
     for name in "sales", "other":
         create_slot(node, name)
+    node.execute("SELECT walshift_set_slot_owner('sales', 'sales')")
     with (open_cursor(node, user="sales", password="example") as sales,
           open_cursor(node) as other):
         expected_types = {sales: "stage[stage]", other: "stage[sales.stage]"}
@@ -163,6 +164,7 @@ def test_shared_output_has_the_type_names_of_each_role(node):
 def test_stream_ends_with_the_attributes_of_its_role(node, change, sql_state):
     node.execute("CREATE ROLE reader LOGIN REPLICATION PASSWORD 'example'")
     create_slot(node, "orders")
+    node.execute("SELECT walshift_set_slot_owner('orders', 'reader')")
     with open_stream(node, user="reader", password="example") as stream:
         node.execute(change)
         with pytest.raises(psycopg2.Error) as error:

@@ -69,6 +69,8 @@ types::Row make_slot_row(const transaction::Database& database, const slot::Slot
   const bool has_backfill =
       slot.is_valid() && (is_running || slot.backfill.mode != slot::BackfillMode::kNone);
   return {Value::from_text(slot.name),
+          make_nullable(slot.owner_role_oid != kInvalidOid,
+                        Value::from_text(sql::get_role_name(*catalog, slot.owner_role_oid))),
           make_nullable(slot.shard.is_set(), Value::from_text(slot::format_shard(slot.shard))),
           lag_seconds ? Value::from_float(*lag_seconds) : Value(),
           make_nullable(has_backfill, Value::from_text(is_running ? "running" : "done")),
@@ -104,6 +106,7 @@ void register_backfill_functions(sql::FunctionRegistry& registry) {
 void register_backfill_view(sql::VirtualTableRegistry& registry) {
   registry.add_table({.name = "walshift_slots",
                       .columns = {{"slot_name", types::kName},
+                                  {"owner", types::kName},
                                   {"shard", types::kText},
                                   {"lag_seconds", types::kFloat8},
                                   {"backfill_state", types::kText},

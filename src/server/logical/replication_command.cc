@@ -73,7 +73,11 @@ void execute_create_slot(Session& session, const ReplicationCommand& command) {
   }
   const slot::Slot slot =
       create_slot(session, std::move(creation), {command.is_two_phase, command.is_failover});
-  session.hold_until_next_query(exported);
+  if (exported) {
+    session.hold_until_next_query(
+        std::make_shared<std::pair<decltype(exported), std::shared_ptr<const void>>>(
+            exported, publish_snapshot(session.get_status(), exported->snapshot)));
+  }
   write_single_row(session,
                    {{"slot_name", types::kText},
                     {"consistent_point", types::kText},
@@ -145,6 +149,7 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
 
 void execute_replication_command(Session& session, std::string_view text) {
   const ReplicationCommand command = parse_replication_command(text);
+  session.publish_query(text);
   // At peak load, each wakeup would otherwise queue behind hundreds of sessions.
   runtime::Task::get_current().set_workload_class(command.kind == Kind::kBackup
                                                       ? runtime::WorkloadClass::kBackground

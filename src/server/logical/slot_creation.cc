@@ -26,14 +26,14 @@ void check_snapshot_wait(Session& session, TimePoint start_time) {
   }
 }
 
+}  // namespace
+
 void check_cluster_version(Session& session, std::string_view feature) {
   if (session.get_node().get_slot_service().get_cluster_version() < kFormatVersion4) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "{} needs cluster version 4", feature)
         .with_hint("Upgrade all nodes first.");
   }
 }
-
-}  // namespace
 
 void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions options) {
   if (options.is_two_phase) {
@@ -77,6 +77,14 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
   creation.shard = get_shard_setting(session);
   if (creation.shard.is_set()) {
     check_cluster_version(session, "logical_slot_shard");
+  }
+  creation.has_ddl_messages =
+      session.get_settings().get_number(Setting::kLogicalSlotDdlMessages) != 0;
+  if (creation.has_ddl_messages) {
+    check_cluster_version(session, "logical_slot_ddl_messages");
+  }
+  if (session.get_node().get_slot_service().get_cluster_version() >= kFormatVersion4) {
+    creation.owner_role_oid = session.get_role_oid();
   }
   if (creation.is_temporary) {
     session.record_temporary_slot();

@@ -14,6 +14,9 @@ struct SlotOptions {
 // Throws 0A000 if a slot with the given properties cannot have `options`.
 void check_slot_options(slot::Scope scope, bool is_temporary, SlotOptions options);
 
+// Throws 55000, naming `feature`, below cluster version 4.
+void check_cluster_version(Session& session, std::string_view feature);
+
 // Throws 0A000 or 55000, naming `feature`, unless a slot of `scope` can have a backfill.
 void check_backfill_support(Session& session, slot::Scope scope, std::string_view feature);
 

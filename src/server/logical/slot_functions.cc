@@ -4,7 +4,9 @@
 #include "server/logical/slot_reader.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
+#include "sql/access/privileges.h"
 #include "sql/functions/registry.h"
+#include "transaction/database.h"
 #include "types/key_codec.h"
 
 namespace walshift::server {
@@ -102,6 +104,17 @@ Value drop_slot(const FunctionCall& call) {
   return Value::from_text("");
 }
 
+Value set_slot_owner(const FunctionCall& call) {
+  Session& session = get_session(call.session);
+  check_cluster_version(session, "walshift_set_slot_owner");
+  // The change is no part of the transaction, so it needs a committed role.
+  const catalog::CatalogPtr catalog = session.get_node().get_database().get_catalog();
+  const Oid role_oid = sql::require_role(*catalog, call[1].get_text()).oid;
+  get_slot_service(call).set_owner(session.get_slot_user(), get_string(call, 0), role_oid);
+  session.disable_cancellation();
+  return Value::from_text("");
+}
+
 Value synchronize_slots(const FunctionCall& call) {
   if (get_session(call.session).get_node().get_role() == node::Role::kPrimary) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
@@ -166,6 +179,8 @@ void register_slot_functions(sql::FunctionRegistry& registry) {
 
   registry.add_scalar("pg_drop_replication_slot", {slot_name}, types::kVoid, drop_slot, kVolatile,
                       sql::Effect::kDestructive);
+  registry.add_scalar("walshift_set_slot_owner", {slot_name, {types::kName, "role_name"}},
+                      types::kVoid, set_slot_owner, kVolatile, sql::Effect::kDestructive);
   registry.add_scalar("pg_sync_replication_slots", {}, types::kVoid, synchronize_slots, kVolatile);
   registry.add_function({.name = "walshift_compute_shard",
                          .parameters = {{types::kInt4, "shard_count"}, types::kAny},

@@ -70,6 +70,7 @@ decoding::DecoderEnvironment make_environment(Session& session, const slot::Slot
           .is_cluster_slot = slot.scope == slot::Scope::kCluster,
           .slot_start_lsn = slot.start_lsn,
           .shard = slot.shard,
+          .has_ddl_messages = slot.has_ddl_messages,
           .message_format_id = message_format_id,
           .read_limiter = &memory,
           .spill_directory = &session.get_node().get_database().get_spill_directory(),

@@ -124,6 +124,7 @@ std::vector<std::string> describe_output_format(const slot::Slot& slot, bool inc
        settings.get_text(Setting::kExtraFloatDigits), settings.get_text(Setting::kDateStyle),
        settings.get_text(Setting::kIntervalStyle), std::to_string(format.size())});
   format.push_back(includes_selection ? slot::format_shard(slot.shard) : "");
+  format.emplace_back(includes_selection && slot.has_ddl_messages ? "ddl" : "");
   for (const auto& [name, value] : options) {
     if (includes_selection || name != "publication_names") {
       format.push_back(name);

@@ -208,14 +208,15 @@ void announce_function_side_effects(sql::FunctionRegistry& functions) {
   for (const std::string_view name :
        {"pg_cancel_backend", "pg_copy_logical_replication_slot",
         "pg_create_logical_replication_slot", "pg_drop_replication_slot",
-        "pg_replication_slot_advance", "pg_terminate_backend", "setval", "walshift_add_node",
-        "walshift_alter_node", "walshift_remove_node", "walshift_resync_table"}) {
+        "pg_replication_origin_session_setup", "pg_replication_slot_advance",
+        "pg_terminate_backend", "setval", "walshift_add_node", "walshift_alter_node",
+        "walshift_remove_node", "walshift_resync_table", "walshift_set_slot_owner"}) {
     functions.add_precondition(name, [](const sql::FunctionCall& call) {
       get_session(call.session).announce_side_effect();
     });
   }
-  for (const std::string_view name :
-       {"pg_copy_logical_replication_slot", "pg_drop_replication_slot"}) {
+  for (const std::string_view name : {"pg_copy_logical_replication_slot",
+                                      "pg_drop_replication_slot", "walshift_set_slot_owner"}) {
     functions.add_precondition(name, [](const sql::FunctionCall& call) {
       get_session(call.session).record_slot_name(call[0].get_text());
     });

@@ -71,6 +71,15 @@ node::SlotUser Session::get_slot_user() const {
   node::SlotUser user{.process_id = status_.process_id,
                       .role_oid = status_.user_oid,
                       .is_replication = status_.is_replication};
+  const catalog::CatalogPtr catalog = get_node().get_database().get_catalog();
+  if (const sql::Authorizer authorizer(*catalog, role_oid_); !authorizer.is_superuser()) {
+    user.permitted_role_oids = {role_oid_};
+    for (const catalog::Role* role : sql::list_roles(*catalog)) {
+      if (role->oid != role_oid_ && authorizer.has_privileges_of(role->oid)) {
+        user.permitted_role_oids.push_back(role->oid);
+      }
+    }
+  }
   if (!settings_.get_session_source(Setting::kLogicalSlotScope).empty()) {
     user.chosen_scope = settings_.get_text(Setting::kLogicalSlotScope) == "local"
                             ? slot::Scope::kLocal
@@ -157,8 +166,8 @@ bool Session::can_move() const {
   };
   // A replication connection moves only to reach the primary after a login on a standby.
   return (!status_.is_replication || (relay_ != nullptr && status_.statement_start_time == 0)) &&
-         !transaction_block_.has_session_locks() && !has_used_local_slot_ &&
-         !statements_.has_holdable_portals() &&
+         !transaction_block_.has_session_locks() && !transaction_block_.has_origin() &&
+         !has_used_local_slot_ && !statements_.has_holdable_portals() &&
          !(has_created_temporary_slot_ &&
            std::ranges::any_of(get_node().get_slot_service().list_applied_slots(), is_own_slot));
 }
@@ -264,6 +273,7 @@ void Session::record_statement_duration() {
 
 void Session::end_statement() {
   is_statement_active_ = false;
+  transaction_block_.publish_held_snapshot();
   if (std::exchange(has_published_query_, false)) {
     record_statement_duration();
   }

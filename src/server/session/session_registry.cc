@@ -82,6 +82,18 @@ bool try_lock_after_crash(Mutex& mutex) {
   return false;
 }
 
+std::shared_ptr<const void> publish_snapshot(
+    SessionStatus& status, std::shared_ptr<const transaction::Snapshot> snapshot) {
+  // Other sessions share the snapshot, so the result needs a reference count of its own.
+  const auto owner = std::make_shared<decltype(snapshot)>(std::move(snapshot));
+  std::shared_ptr<const transaction::Snapshot> published(owner, owner->get());
+  const LockGuard lock(status.mutex);
+  if (status.held_snapshot.expired()) {
+    status.held_snapshot = published;
+  }
+  return published;
+}
+
 void cancel_statement(const SessionStatus& status) {
   interrupt_statement(status, make_cancellation_error());
 }

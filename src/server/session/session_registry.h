@@ -15,6 +15,10 @@ namespace walshift::protocol {
 class Connection;
 }
 
+namespace walshift::transaction {
+struct Snapshot;
+}
+
 namespace walshift::server {
 
 enum class SessionState { kIdle, kActive, kIdleInTransaction, kIdleInFailedTransaction };
@@ -32,6 +36,25 @@ struct StreamStatus {
   replication::LagMeter flush_lag;
   replication::LagMeter replay_lag;
   WallTime reply_time = 0;
+};
+
+// For pg_stat_progress_copy. Only the session's task writes it.
+struct CopyProgress {
+  CopyProgress(Oid table_oid, bool is_from_client)
+      : table_oid(table_oid), is_from_client(is_from_client) {}
+
+  const Oid table_oid;  // kInvalidOid for a query.
+  const bool is_from_client;
+  std::atomic<int64_t> byte_count = 0;
+  std::atomic<int64_t> row_count = 0;
+
+  void add_bytes(size_t size) { add_to(byte_count, static_cast<int64_t>(size)); }
+  void add_row() { add_to(row_count, 1); }
+
+ private:
+  static void add_to(std::atomic<int64_t>& counter, int64_t amount) {
+    counter.store(counter.load(std::memory_order_relaxed) + amount, std::memory_order_relaxed);
+  }
 };
 
 // The part of a session that other threads see.
@@ -71,6 +94,8 @@ struct SessionStatus {
   std::string application_name GUARDED_BY(mutex);
   std::string query GUARDED_BY(mutex);
   bool is_cancellation_disabled GUARDED_BY(mutex) = false;
+  std::weak_ptr<const transaction::Snapshot> held_snapshot GUARDED_BY(mutex);
+  std::weak_ptr<const CopyProgress> copy_progress GUARDED_BY(mutex);
 };
 
 // The authenticated sessions of a node. Thread-safe.
@@ -101,6 +126,10 @@ class SessionRegistry {
 // For the handler of a fatal signal, whose own thread can hold `mutex`. Gives up after a short
 // time.
 bool try_lock_after_crash(Mutex& mutex) TRY_ACQUIRE(true, mutex);
+
+// Shows `snapshot` in pg_stat_activity while the result exists, unless an earlier one still does.
+std::shared_ptr<const void> publish_snapshot(SessionStatus& status,
+                                             std::shared_ptr<const transaction::Snapshot> snapshot);
 
 // Cancels the statement that the session is running, if any.
 void cancel_statement(const SessionStatus& status);

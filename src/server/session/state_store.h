@@ -14,6 +14,7 @@ namespace walshift::server {
 // Above the range of OIDs, and of the lock ids in sql/ddl.
 inline constexpr uint64_t kSubscriptionsLockId = uint64_t{1} << 40;
 inline constexpr uint64_t kClusterSettingsLockId = kSubscriptionsLockId + 1;
+inline constexpr uint64_t kOriginsLockId = kSubscriptionsLockId + 2;
 
 // Reads and writes, in a transaction, the replicated entries that belong to no table
 // (transaction/subscription_keys.h). Reads use the statement's snapshot, and after a lock the

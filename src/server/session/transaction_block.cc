@@ -68,7 +68,23 @@ transaction::TransactionOptions TransactionBlock::get_options() const {
           .is_read_only = settings.is_read_only_by_default,
           .is_waiting_for_lock = &session_.get_status().is_waiting_for_lock,
           .lock_owner = advisory_locks_.get_owner(),
-          .index_evaluator = index_evaluator_.get()};
+          .index_evaluator = index_evaluator_.get(),
+          .origin = origin_};
+}
+
+void TransactionBlock::publish_held_snapshot() {
+  if (state_ == State::kExplicit && !published_snapshot_ &&
+      transaction_->get_context().is_repeatable_read()) {
+    if (const transaction::Visibility& visibility = transaction_->get_visibility();
+        visibility.has_run_query() && visibility.get_view().snapshot) {
+      published_snapshot_ = publish_snapshot(session_.get_status(), visibility.get_view().snapshot);
+    }
+  }
+}
+
+void TransactionBlock::set_origin(std::shared_ptr<const transaction::Origin> origin) {
+  get_transaction().get_context().get_options().origin = origin;
+  origin_ = std::move(origin);
 }
 
 transaction::Transaction& TransactionBlock::get_transaction() {
@@ -215,6 +231,7 @@ void TransactionBlock::end_transaction(bool is_committed) {
   }
   transaction_->rollback();  // It can wait, and prefetch_state then reads the transaction.
   transaction_.reset();
+  published_snapshot_.reset();
   session_.get_status().task->set_urgent(false);
   runtime::EventLoop::set_transaction_open(false);
   session_.get_request_memory().end_transaction();

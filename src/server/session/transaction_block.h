@@ -91,6 +91,13 @@ class TransactionBlock {
 
   void prefetch_state();
 
+  // Call it after a statement. Shows the snapshot that a REPEATABLE READ block keeps.
+  void publish_held_snapshot();
+
+  // The replication origin of the session's later writes. A rollback does not undo it.
+  void set_origin(std::shared_ptr<const transaction::Origin> origin);
+  bool has_origin() const { return origin_ != nullptr; }
+
  private:
   struct NamedSavepoint {
     std::string name;
@@ -119,6 +126,8 @@ class TransactionBlock {
   bool has_unreported_loss_ = false;
   std::optional<TransactionModes> lost_modes_;
   std::vector<NamedSavepoint> savepoints_;
+  std::shared_ptr<const transaction::Origin> origin_;
+  std::shared_ptr<const void> published_snapshot_;
 };
 
 // `level` is a value of the setting transaction_isolation.

@@ -118,6 +118,8 @@ constexpr SettingDefinition kDefinitions[] = {
      "Duration from which a statement is logged; -1 is off.", "ms", -1},
     {"logical_slot_backfill", kUser, kBoolean, "off",
      "Makes new logical slots deliver the existing rows too."},
+    {"logical_slot_ddl_messages", kUser, kBoolean, "off",
+     "Makes new logical slots deliver a message for each schema change."},
     {"logical_slot_scope", kUser, kEnum, "cluster", "Scope of new logical slots.", "cluster,local"},
     {"logical_slot_shard", kUser, kString, "",
      "The shard INDEX/COUNT of the rows that new logical slots deliver.", "", 0, 0,

@@ -33,6 +33,7 @@ enum class Setting : uint16_t {
   kLockTimeout,
   kLogMinDurationStatement,
   kLogicalSlotBackfill,
+  kLogicalSlotDdlMessages,
   kLogicalSlotScope,  // "cluster" or "local"
   kLogicalSlotShard,
   kMaxConnections,

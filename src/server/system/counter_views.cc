@@ -136,7 +136,7 @@ void register_counter_views(sql::VirtualTableRegistry& tables, sql::FunctionRegi
        {"pg_stat_user_tables", kInvalidOid, kTableColumns, add_table_activity_rows},
        {"pg_statio_all_tables", kInvalidOid, kTableIoColumns, add_table_io_rows},
        {"pg_statio_user_tables", kInvalidOid, kTableIoColumns, add_table_io_rows}});
-  // No command reports its progress here.
+  // COPY reports its progress only in pg_stat_progress_copy.
   std::string progress_columns = "pid:int4 datid:oid relid:oid";
   for (int number = 1; number <= 20; ++number) {
     progress_columns += fmt::format(" param{}:int8", number);

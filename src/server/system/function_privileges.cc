@@ -17,12 +17,19 @@ constexpr std::string_view kSuperuserFunctions[] = {"injection_points_attach",
                                                     "pg_ls_waldir",
                                                     "pg_promote",
                                                     "pg_reload_conf",
+                                                    "pg_replication_origin_create",
+                                                    "pg_replication_origin_drop",
+                                                    "pg_replication_origin_oid",
+                                                    "pg_replication_origin_session_is_setup",
+                                                    "pg_replication_origin_session_reset",
+                                                    "pg_replication_origin_session_setup",
                                                     "pg_stat_statements_reset",
                                                     "walshift_add_node",
                                                     "walshift_alter_node",
                                                     "walshift_remove_node",
                                                     "walshift_reset_cluster_setting",
-                                                    "walshift_set_cluster_setting"};
+                                                    "walshift_set_cluster_setting",
+                                                    "walshift_set_slot_owner"};
 
 constexpr std::string_view kReplicationFunctions[] = {
     "pg_copy_logical_replication_slot",   "pg_copy_physical_replication_slot",

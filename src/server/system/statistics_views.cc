@@ -1,8 +1,11 @@
+#include <map>
+
 #include "node/node.h"
 #include "server/session/session.h"
 #include "server/session/wait_sampler.h"
 #include "server/system/administration.h"
 #include "sql/system/relation_builder.h"
+#include "transaction/apply/xid_tracker.h"
 
 namespace walshift::server {
 namespace {
@@ -51,6 +54,33 @@ sql::VirtualRows read_settings(sql::SessionContext& context) {
   return rows;
 }
 
+// Returns the xmin of each published snapshot, by process id. The reads can wait.
+std::map<int32_t, uint32_t> read_snapshot_xmins(Session& session) {
+  std::map<int32_t, transaction::SnapshotPtr> snapshots;
+  session.get_server().sessions.visit_sessions([&](const SessionStatus& status) {
+    const LockGuard lock(status.mutex);
+    if (transaction::SnapshotPtr snapshot = status.held_snapshot.lock()) {
+      snapshots.emplace(status.process_id, std::move(snapshot));
+    }
+  });
+  const transaction::Database& database = session.get_node().get_database();
+  std::map<int32_t, uint32_t> xmins;
+  for (const auto& [process_id, snapshot] : snapshots) {
+    try {
+      if (database.get_wal().get_cluster_version_at(snapshot->lsn) >= kFormatVersion4) {
+        xmins[process_id] = static_cast<uint32_t>(
+            transaction::read_xid_snapshot(database.get_store(), *snapshot).xmin);
+      }
+    } catch (const Error& error) {
+      // A standby that was upgraded after the last election has no xids yet.
+      if (error.get_state() != sql_state::kObjectNotInPrerequisiteState) {
+        throw;
+      }
+    }
+  }
+  return xmins;
+}
+
 void add_activity_row(const SessionStatus& status, const sql::Authorizer& authorizer,
                       RowBuilder& rows) {
   // Indexed by SessionState.
@@ -88,6 +118,7 @@ void add_activity_row(const SessionStatus& status, const sql::Authorizer& author
 }
 
 void add_activity_rows(const catalog::Catalog&, RowBuilder& rows) {
+  const std::map<int32_t, uint32_t> xmins = read_snapshot_xmins(get_session(rows.get_session()));
   const sql::Authorizer authorizer(rows.get_session());
   get_session(rows.get_session())
       .get_server()
@@ -97,6 +128,34 @@ void add_activity_rows(const catalog::Catalog&, RowBuilder& rows) {
         if (arguments.empty() || arguments[0].is_null() ||
             arguments[0].get_integer() == status.process_id) {
           add_activity_row(status, authorizer, rows);
+          if (const auto xmin = xmins.find(status.process_id); xmin != xmins.end()) {
+            rows.update_last_row({{"backend_xmin", xmin->second}});
+          }
+        }
+      });
+}
+
+void add_copy_rows(const catalog::Catalog&, RowBuilder& rows) {
+  const sql::Authorizer authorizer(rows.get_session());
+  get_session(rows.get_session())
+      .get_server()
+      .sessions.visit_sessions([&](const SessionStatus& status) {
+        const LockGuard lock(status.mutex);
+        const std::shared_ptr<const CopyProgress> progress = status.copy_progress.lock();
+        if (!progress) {
+          return;
+        }
+        rows.add_row({{"pid", status.process_id},
+                      {"datid", sql::kDatabaseOid},
+                      {"datname", status.database_name}});
+        if (authorizer.has_privileges_of(status.user_oid)) {
+          rows.update_last_row({{"relid", progress->table_oid},
+                                {"command", progress->is_from_client ? "COPY FROM" : "COPY TO"},
+                                {"type", "PIPE"},
+                                {"bytes_processed", progress->byte_count.load()},
+                                {"bytes_total", 0},
+                                {"tuples_processed", progress->row_count.load()},
+                                {"tuples_excluded", 0}});
         }
       });
 }
@@ -123,11 +182,16 @@ void register_statistics_views(sql::VirtualTableRegistry& tables,
       "datid:oid datname:name pid:int4 leader_pid:int4 usesysid:oid usename:name "
       "application_name:text client_addr:text client_hostname:text client_port:int4 "
       "backend_start:timestamptz xact_start:timestamptz query_start:timestamptz "
-      "state_change:timestamptz wait_event_type:text wait_event:text state:text query:text "
+      "state_change:timestamptz wait_event_type:text wait_event:text state:text backend_xmin:xid "
+      "query:text "
       "backend_type:text";
   sql::system::add_relations(
       tables, "pg_catalog",
-      {{"pg_stat_activity", kInvalidOid, kActivityColumns, add_activity_rows}});
+      {{"pg_stat_activity", kInvalidOid, kActivityColumns, add_activity_rows},
+       {"pg_stat_progress_copy", kInvalidOid,
+        "pid:int4 datid:oid datname:name relid:oid command:text type:text bytes_processed:int8 "
+        "bytes_total:int8 tuples_processed:int8 tuples_excluded:int8",
+        add_copy_rows}});
   sql::system::add_table_function(
       functions, {"pg_stat_get_activity", kInvalidOid, kActivityColumns, add_activity_rows},
       {types::kInt4});

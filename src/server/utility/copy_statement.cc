@@ -132,7 +132,8 @@ void check_unambiguous_date(std::string_view text) {
 }
 
 uint64_t copy_from_client(Session& session, const std::string& table_name,
-                          const ResultColumns& columns, const CopyOptions& options) {
+                          const ResultColumns& columns, const CopyOptions& options,
+                          CopyProgress& progress) {
   sql::PlanPtr plan = prepare_insert(session, table_name, columns);
   protocol::Connection& connection = session.get_connection();
   connection.set_holds_locks(true);
@@ -144,7 +145,9 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
                           get_wire_format(options), columns.size());
       connection.flush();
     }
-    return read_copy_data(connection);
+    const std::optional<std::string_view> data = read_copy_data(connection);
+    progress.add_bytes(data ? data->size() : 0);
+    return data;
   });
 
   const Settings::Overrides& overrides = session.get_settings().get_overrides();
@@ -173,6 +176,7 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
         row[column_index] = types::parse_text(field.bytes, type, session.get_format_options());
       }
     }
+    progress.add_row();
     return true;
   };
   try {
@@ -211,9 +215,12 @@ CopyOptions resolve_copy_options(const sql::Node& statement, const PreparedState
   return parse_copy_options(statement, get_column_names(*columns));
 }
 
-uint64_t copy_to_client(Session& session, PreparedStatement& query, const sql::Node& statement) {
+uint64_t copy_to_client(Session& session, PreparedStatement& query, const sql::Node& statement,
+                        CopyProgress& progress) {
   // On a standby, replay can have changed the columns since the preparation.
   const CursorPtr cursor = query.open_cursor(session, {}, /*is_described=*/false);
+  const std::shared_ptr<const void> published_snapshot = publish_snapshot(
+      session.get_status(), session.get_transaction().get_visibility().get_view().snapshot);
   const CopyOptions options = resolve_copy_options(statement, query);
   const ResultColumns& columns = *query.find_result_columns();
   const Formats formats{get_wire_format(options)};
@@ -250,7 +257,13 @@ uint64_t copy_to_client(Session& session, PreparedStatement& query, const sql::N
   uint64_t row_count = 0;
   for (; cursor->fetch_row(); ++row_count) {
     const std::span<const types::Value> row = cursor->get_row();
-    session.send_row(*cursor, row, query.get_plan().get(), [&] { write_row(row); });
+    session.send_row(*cursor, row, query.get_plan().get(), [&] {
+      constexpr size_t kMessageHeaderSize = 5;
+      const size_t offset = output.size() + kMessageHeaderSize;
+      write_row(row);
+      progress.add_bytes(output.size() - offset);
+    });
+    progress.add_row();
   }
   if (options.format == CopyFormat::kBinary) {
     MessageWriter writer(output, BackendType::kCopyData);
@@ -275,10 +288,18 @@ CursorPtr execute_copy(Session& session, const NodePtr& statement) {
   runtime::Task::get_current().set_workload_class(runtime::WorkloadClass::kBackground);
   const PreparedStatementPtr query = prepare_source_query(session, statement);
   const CopyOptions options = resolve_copy_options(*statement, *query);
-  const uint64_t row_count = (*statement)["is_from"].get_boolean()
-                                 ? copy_from_client(session, format_table_name(*statement),
-                                                    *query->find_result_columns(), options)
-                                 : copy_to_client(session, *query, *statement);
+  const ResultColumns& columns = *query->find_result_columns();
+  const auto progress = std::make_shared<CopyProgress>(
+      (*statement)["query"] || columns.empty() ? kInvalidOid : columns.front().table_oid,
+      (*statement)["is_from"].get_boolean());
+  {
+    const LockGuard lock(session.get_status().mutex);
+    session.get_status().copy_progress = progress;
+  }
+  const uint64_t row_count =
+      progress->is_from_client
+          ? copy_from_client(session, format_table_name(*statement), columns, options, *progress)
+          : copy_to_client(session, *query, *statement, *progress);
   return make_result(fmt::format("COPY {}", row_count));
 }
 

@@ -25,6 +25,12 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "pg_log_standby_snapshot",
     "pg_ls_waldir",
     "pg_options_to_table",
+    "pg_replication_origin_create",
+    "pg_replication_origin_drop",
+    "pg_replication_origin_oid",
+    "pg_replication_origin_session_is_setup",
+    "pg_replication_origin_session_reset",
+    "pg_replication_origin_session_setup",
     "pg_sequence_last_value",
     "pg_size_bytes",
     "pg_snapshot_xip",
@@ -49,6 +55,7 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "walshift_reset_cluster_setting",
     "walshift_resync_table",
     "walshift_set_cluster_setting",
+    "walshift_set_slot_owner",
 };
 constexpr std::string_view kVersion4TypeNames[] = {"pg_snapshot", "regprocedure", "tid"};
 

@@ -27,6 +27,7 @@ unsigned get_field_mask(EntryType type) {
     case EntryType::kLaterPublications:
     case EntryType::kSessionTag:
     case EntryType::kWritePublications:
+    case EntryType::kOrigin:
       return kValue;
     case EntryType::kInsert:
       return kTableOid | kKey | kValue;
@@ -64,6 +65,7 @@ std::optional<storage::MutationType> get_mutation_type(EntryType type) {
     case EntryType::kWritePublications:
     case EntryType::kPutValue:
     case EntryType::kRetireValue:
+    case EntryType::kOrigin:
       break;
   }
   return std::nullopt;
@@ -130,6 +132,17 @@ std::string encode_message(const LogicalMessage& message) {
 LogicalMessage decode_message(std::string_view value) {
   ByteReader reader(value);
   return {reader.read_fixed<bool>(), reader.read_string(), reader.get_remaining()};
+}
+
+std::string encode_origin(const Origin& origin) {
+  std::string value;
+  ByteWriter(value).write_varint(origin.id);
+  return value + origin.name;
+}
+
+Origin decode_origin(std::string_view value) {
+  ByteReader reader(value);
+  return {static_cast<uint32_t>(reader.read_varint()), std::string(reader.get_remaining())};
 }
 
 std::string encode_write_publications(const WritePublications& publications) {

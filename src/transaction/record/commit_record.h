@@ -59,6 +59,9 @@ enum class EntryType : uint8_t {
   // From format 4, in both kinds of record. See apply/value_reclaimer.h.
   kPutValue,     // key, value (an external value); precedes the row that references it
   kRetireValue,  // key, value (the external value's size, a varint)
+
+  // From format 4, in rich records only: the replication origin of the changes after it.
+  kOrigin,  // value (see decode_origin)
 };
 
 // Returns nullopt for an entry that changes no row, index entry or counter.
@@ -89,6 +92,11 @@ struct LogicalMessage {
   std::string_view content;
 };
 
+struct Origin {
+  uint32_t id = 0;  // Zero for a local change.
+  std::string name;
+};
+
 // The publications at a transaction's first write (journal/publications-of-open-writes.md).
 struct WritePublications {
   Lsn write_lsn = kInvalidLsn;  // The end of the committed WAL at that write.
@@ -106,6 +114,8 @@ std::string encode_truncation(const Truncation& truncation);
 Truncation decode_truncation(std::string_view value);
 std::string encode_message(const LogicalMessage& message);
 LogicalMessage decode_message(std::string_view value);
+std::string encode_origin(const Origin& origin);
+Origin decode_origin(std::string_view value);
 std::string encode_write_publications(const WritePublications& publications);
 WritePublications decode_write_publications(std::string_view value);
 
