@@ -54,7 +54,5 @@ before it and 10 of 10 after it, so only the trace and the new test show the dif
 **Cost.** A catch-up can wait for the next check, up to 200 ms, whenever it has used half of the usable space. If no
 WAL can be removed, the pause of 10 s admits nothing, and it repeats after a restart.
 
-**Open.** A small disk can still fill if a checkpoint needs more than the remaining space or over 10 s. So it can if
-WAL that cannot be removed exceeds it: one transaction's, or what a new primary does not yet know to be committed.
-A standby without a backlog receives WAL before its commit and never pauses, because two that did would stall commits.
-`test_current_standby_waits_for_a_slow_checkpoint` in `tests/known_issues/test_open_standby_disk_bugs.py` shows that.
+**Since then,** the [disk ledger](disk-ledger.md) has replaced these limits and their 10 s timeout, and a standby without a
+backlog pauses too. `test_current_standby_waits_for_a_slow_checkpoint` in `tests/integration/test_disk_ledger.py` shows that.

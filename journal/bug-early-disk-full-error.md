@@ -8,4 +8,5 @@ when it would leave 1.5 times the reserve.
 **Cause.** `node/node.cc` subtracts that amount from the available space. Without the margin, other writes
 during the transaction would reach the reserve, which invalidates slots.
 
-The bug is open. `test_large_transaction_can_use_the_space_above_the_reserve` shows it.
+With the [disk ledger](disk-ledger.md), the transaction reserves its space instead of leaving a margin.
+`test_large_transaction_can_use_the_space_above_the_reserve` shows it.

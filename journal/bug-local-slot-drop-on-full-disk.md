@@ -10,5 +10,5 @@ already invalidates a stored slot whose WAL is gone.
 
 Test: `test_invalidated_local_slot_frees_a_full_disk` in `tests/integration/test_slot_resources.py`.
 
-What remains: a drop while no byte is free still ends with 08007. It takes effect and releases the WAL, and is
-stored once there is space.
+A drop while no byte was free still ended with 08007. The node now keeps an unnamed file of twice the size of
+`local_slots`, and frees it for such a write (`test_local_slot_is_dropped_on_a_full_disk`).

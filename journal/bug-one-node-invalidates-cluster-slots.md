@@ -30,8 +30,8 @@ Meanwhile a standby answers queries, because `cluster up --node` would otherwise
 the slot get 57P03. The wait is bounded because a slot shown as valid must become readable. Test:
 `test_slot_waits_for_the_only_node_with_its_segment`.
 
-Open: `test_refused_transactions_invalidate_no_slot` in `tests/known_issues` shows that the WAL of two refused commits
-can invalidate a slot.
+The WAL of two refused commits could invalidate a slot. With the [disk ledger](disk-ledger.md), a rich commit is checked by
+the size of its spill before its first chunk (`test_refused_transactions_invalidate_no_slot`).
 
 `test_slot_waits_over_30_seconds_for_the_node_with_its_segment` in
 `tests/known_issues/test_open_recovery_bugs.py` shows the invalidation after the bounded wait, by advancing the

@@ -4,10 +4,9 @@
 - **Quota:** an abandoned slot blocked writes, because the reserve was measured with `statvfs`, which omits user
   and group quotas. `get_disk_space` now also asks `quotactl_fd`. `DiskSpaceTest.TightestQuotaLimitsTheSpace`
   shows it with a simulated call; the test machine's kernel has no quota format.
-- **Still open:** a quota that neither call reports, as on NFS or before Linux 5.14.
-  `test_exceeded_quota_invalidates_an_abandoned_slot` in `tests/known_issues` shows it with injected EDQUOT
-  errors. Acting on the error comes too late, since the invalidation and the checkpoint that free the WAL need
-  space themselves.
+- **A quota that neither call reports,** as on NFS or before Linux 5.14: the [disk ledger](disk-ledger.md) takes a
+  refused write of WAL for a full disk (`test_exceeded_quota_invalidates_an_abandoned_slot`). That frees the slots' WAL
+  before the last checkpoint, but a new checkpoint may not fit.
 - **Guard page:** Boost only asserts that `mprotect` succeeded, and it fails at `vm.max_map_count`. The
   allocator now maps its own stacks, and fails as if `mmap` had.
   `StackAllocatorDeathTest.StackAtTheMappingLimitHasAGuardPage` shows it.

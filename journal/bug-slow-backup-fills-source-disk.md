@@ -11,8 +11,6 @@ Test: `test_backup_fails_if_its_unsent_wal_fills_the_disk` in `tests/integration
 
 Cost: one `statvfs` call per MiB.
 
-Open: an independent tester of this fix (a model) stopped the reader altogether. Nothing is checked while a send
-waits, which ends after 60 s. A disk that 60 s of WAL fill refuses writes until then.
-
-`test_stopped_backup_releases_its_wal_on_a_full_disk` in `tests/known_issues/test_open_recovery_bugs.py` shows
-that.
+An independent tester of this fix (a model) stopped the reader altogether. Nothing was checked while a send
+waited, for up to 60 s. Now the [disk ledger](disk-ledger.md) revokes the hold
+(`test_stopped_backup_releases_its_wal_on_a_full_disk`).

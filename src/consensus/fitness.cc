@@ -26,10 +26,11 @@ void Consensus::update_fitness(const Heartbeat& heartbeat, TimePoint now) {
   };
   fitness_.can_elect = can_be_elected_ && !declines_leadership_ &&
                        has_quorum(membership_, Quorum::kElection, has_fast_link);
-  // A standby with a backlog may have paused its stream.
+  // A standby with a backlog or without credit may have paused its stream.
   fitness_.is_waiting_for_wal = !has_received_wal && end_lsn < heartbeat_end_lsn_ &&
                                 environment_.get_flush_position().lsn == end_lsn &&
-                                !environment_.is_disk_full() && !has_backlog();
+                                !environment_.is_disk_full() && !has_backlog() &&
+                                environment_.get_disk_report().credit_lsn > end_lsn;
   fitness_.cpu_delay_percent = environment_.get_cpu_load().delay_percent;
   fitness_.cpu_limit_millicores = environment_.get_cpu_limit_millicores();
 }

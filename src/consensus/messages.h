@@ -98,12 +98,13 @@ struct Heartbeat {
   }
 };
 
-// What the primary needs to know of a standby's disk to keep the slots valid.
+// What the primary needs to know of a standby's disk, to keep the slots valid and not to fill it.
 struct DiskReport {
   Lsn oldest_lsn = kMaxLsn;
   uint64_t usable_size = UINT64_MAX;  // For large transactions, in bytes.
+  Lsn credit_lsn = kMaxLsn;           // The standby accepts bulk WAL up to here without a pause.
 
-  auto get_fields() { return std::tie(oldest_lsn, usable_size); }
+  auto get_fields() { return std::tie(oldest_lsn, usable_size, codec::kSinceVersion4, credit_lsn); }
 };
 
 // How the host has treated a node's process in the last seconds.

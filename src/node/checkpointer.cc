@@ -3,7 +3,6 @@
 #include "common/activity_counters.h"
 #include "common/corruption.h"
 #include "common/log.h"
-#include "node/disk_space.h"
 
 namespace walshift::node {
 
@@ -29,11 +28,11 @@ void Checkpointer::take_checkpoint() {
   count_activity(Activity::kCheckpoints);
   const Checkpoint checkpoint = replayer_.capture_checkpoint();
   if (checkpoint.redo_lsn > redo_hold_->get_lsn()) {
-    if (const DiskSpace space = get_disk_space(directory_.get_path());
-        !space.can_take_checkpoint()) {
+    if (const disk::Decision decision = store_.get_disk_ledger().update_decision();
+        !decision.can_take_checkpoint) {
       throw Error(sql_state::kDiskFull,
                   "cannot take a checkpoint with {} bytes of disk space available",
-                  space.available_size);
+                  decision.space.available_size);
     }
     wal_.wait_for_replayed_records();
     const TimePoint start_time = get_monotonic_time();

@@ -30,6 +30,7 @@ class Checkpointer {
   // The new limits count from the previous scheduled checkpoint.
   void set_options(CheckpointOptions options);
 
+  Lsn get_redo_lsn() const { return redo_hold_->get_lsn(); }
   uint64_t get_checkpoint_count() const { return checkpoint_count_; }
 
  private:

@@ -1,12 +1,10 @@
 #include "node/disk_monitor.h"
 
-#include <numeric>
+#include <absl/cleanup/cleanup.h>
 
-#include "common/arithmetic.h"
 #include "common/corruption.h"
 #include "common/log.h"
 #include "node/archiver.h"
-#include "node/disk_space.h"
 #include "node/node.h"
 #include "node/quarantine.h"
 #include "transaction/apply/value_reclaimer.h"
@@ -14,13 +12,10 @@
 
 namespace walshift::node {
 
-constexpr Duration kDiskCheckInterval = 200ms;
-// Covers a checkpoint and the removal of its WAL.
-constexpr Duration kMaxStreamPause = 10s;
+// The second applies while the WAL grows, because the primary waits for a standby's new credit.
+constexpr Duration kIdleCheckInterval = 200ms;
+constexpr Duration kActiveCheckInterval = 50ms;
 constexpr Duration kReportInterval = 1s;
-// Even a full disk retains the WAL of members and archives that keep up.
-constexpr uint64_t kMinPeerWalKeepSize = uint64_t{16} << 20;
-constexpr uint64_t kMinArchiveWalKeepSize = uint64_t{32} << 20;
 
 DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
                          const Replayer& replayer, Checkpointer& checkpointer)
@@ -29,23 +24,32 @@ DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::
       store_(store),
       replayer_(replayer),
       checkpointer_(checkpointer),
-      max_peer_wal_keep_size_(options.disk.max_peer_wal_keep_size),
-      soft_pause_deadline_(make_deadline(kMaxStreamPause)),
-      hard_pause_deadline_(soft_pause_deadline_),
-      worker_("disk-monitor", [this] { run_checks(); }) {}
+      max_peer_wal_keep_size_(options.disk.max_peer_wal_keep_size) {
+  node_.get_disk_ledger().set_usage_source(this);
+  absl::Cleanup remove_source = [this] { node_.get_disk_ledger().set_usage_source(nullptr); };
+  worker_.emplace("disk-monitor", [this] { run_checks(); });
+  std::move(remove_source).Cancel();
+}
+
+DiskMonitor::~DiskMonitor() {
+  worker_.reset();
+  node_.get_disk_ledger().set_usage_source(nullptr);
+}
 
 void DiskMonitor::run_checks() {
   bool has_recovered = false;
   TimePoint report_deadline;
+  Lsn flush_lsn = kInvalidLsn;
   while (true) {
     if (get_monotonic_time() >= report_deadline) {
       report_deadline = make_deadline(kReportInterval);
       node_.get_replicator().announce_archive({node_.get_archiver().get_required_lsn()});
     }
-    limit_backlog();
-    const DiskSpace space = get_disk_space(options_.directory);
-    limit_retention(space);
-    check_free_space(space);
+    const replication::Status status = node_.get_replicator().get_status();
+    update_peer_limits(status);
+    const disk::Decision decision = node_.get_disk_ledger().update_decision();
+    limit_retention(decision, status);
+    limit_writes(decision);
     check_store_files();
     check_corruption();
     if (!has_recovered && node_.get_role() != Role::kRecovering) {
@@ -53,85 +57,73 @@ void DiskMonitor::run_checks() {
       const Lsn end_lsn = node_.get_wal().get_flush_watermark().get_lsn();
       release_quarantines(options_.directory, node_.get_wal().get_term_history(), end_lsn);
     }
-    runtime::sleep_for(kDiskCheckInterval);
+    const bool is_idle =
+        std::exchange(flush_lsn, decision.usage.flush_lsn) == decision.usage.flush_lsn;
+    runtime::sleep_for(is_idle ? kIdleCheckInterval : kActiveCheckInterval);
   }
 }
 
-// A flush drops overwritten rows, but writes each retired value that a slot retained when it began.
-uint64_t DiskMonitor::estimate_value_flush_size() const {
-  return node_.get_slot_service().is_rich() &&
-                 node_.get_database().get_value_reclaimer().get_retired_size() != 0
-             ? store_.get_unflushed_size()
-             : 0;
-}
-
-// A standby that catches up receives WAL faster than checkpoints remove it, and they need space.
-void DiskMonitor::limit_backlog() {
+disk::Usage DiskMonitor::get_usage() {
   wal::Wal& wal = node_.get_wal();
-  // Read before the space, so that a concurrent write or removal cannot raise a limit too far.
   const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
-  const Lsn flush_lsn = wal.get_flush_watermark().get_lsn();
+  const Lsn redo_lsn = checkpointer_.get_redo_lsn();
   const Lsn applied_lsn = node_.get_database().get_applied_watermark().get_lsn();
-  const DiskSpace space = get_disk_space(options_.directory);
-  const uint64_t value_size = estimate_value_flush_size();
-  const auto compute_limit = [&](uint64_t free_size, uint64_t kept_segment_count, Lsn start_lsn,
-                                 TimePoint& pause_deadline) {
-    const uint64_t usable_size = subtract_saturating(space.available_size, free_size + value_size);
-    if (usable_size > 0) {
-      pause_deadline = make_deadline(kMaxStreamPause);
-    }
-    const bool can_free_space =
-        get_monotonic_time() < pause_deadline && space.can_take_checkpoint() &&
-        flush_lsn > oldest_lsn + kept_segment_count * wal::WalOptions().segment_size;
-    // The stream can reach the limit before the next check, and takes more space than its LSNs
-    // span: each segment keeps its preallocation, and replay writes the row store.
-    return usable_size > 0 || can_free_space ? start_lsn + usable_size / 2 : kMaxLsn;
-  };
-  // The WAL that is not yet applied can add as many bytes of values for the slots to retain.
-  const Lsn soft_start_lsn =
-      node_.get_slot_service().is_rich() ? std::midpoint(applied_lsn, flush_lsn) : flush_lsn;
-  // Both are within the reserve, where checkpoints start. The WAL's preallocation takes some of the
-  // rest. A slot can keep three segments on any disk, and commits must not wait for those.
-  const Lsn soft_limit =
-      compute_limit(space.reserve_size / 8 * 7, 2, soft_start_lsn, soft_pause_deadline_);
-  node_.set_backlog_limits(
-      std::min(soft_limit, node_.get_archiver().compute_backlog_limit()),
-      compute_limit(space.reserve_size / 4 * 3, 3, flush_lsn, hard_pause_deadline_));
+  const Lsn commit_lsn = node_.get_replicator().get_commit_watermark().get_lsn();
+  const Lsn flush_lsn = wal.get_flush_watermark().get_lsn();
+  const bool can_replay = !replayer_.has_failed() && !has_checksum_failure();
+  return {.oldest_lsn = oldest_lsn,
+          .oldest_segment_end_lsn = wal.find_segment_end(oldest_lsn),
+          .redo_lsn = redo_lsn,
+          .redo_segment_end_lsn = wal.find_segment_end(redo_lsn),
+          .applied_lsn = applied_lsn,
+          .replayable_lsn = can_replay ? std::min(commit_lsn, flush_lsn) : redo_lsn,
+          .flush_lsn = flush_lsn,
+          .follower_lsn = follower_lsn_,
+          .limit_lsn = limit_lsn_,
+          .table_size = store_.get_table_size(),
+          .memtable_size = store_.get_unflushed_size(),
+          .next_compaction_size = store_.estimate_compaction_size(),
+          .is_primary = node_.get_writable_term() != 0,
+          .is_compaction_overdue = store_.get_backlog().is_level_0_full(),
+          .retains_values = node_.get_slot_service().is_rich(),
+          .has_failed_write = wal.has_failed_write()};
 }
 
-void DiskMonitor::limit_retention(const DiskSpace& space) {
+void DiskMonitor::request_checkpoint() { checkpointer_.request_checkpoint(); }
+
+void DiskMonitor::update_peer_limits(const replication::Status& status) {
   wal::Wal& wal = node_.get_wal();
-  replication::Replicator& replicator = node_.get_replicator();
-  const Lsn oldest_lsn = wal.get_retention().get_oldest_lsn();
-  const uint64_t wal_size = wal.get_flush_watermark().get_lsn() - oldest_lsn;
-  const uint64_t keep_size = space.get_wal_keep_size(wal_size);
-  // A member that loses its WAL can reseed, but an archive cannot, so it yields only what is
-  // needed.
-  const uint64_t peer_keep_size = space.available_size < space.reserve_size ? 0 : keep_size;
-  replicator.set_peer_wal_keep_size(
-      std::max(std::min(peer_keep_size, max_peer_wal_keep_size_.load()), kMinPeerWalKeepSize));
-  const replication::Status status = replicator.get_status();
-  node_.get_archiver().update_retention(status, std::max(keep_size, kMinArchiveWalKeepSize));
+  follower_lsn_ = follower_tracker_.find_follower_lsn(status, wal.get_retention().get_oldest_lsn(),
+                                                      wal.get_flush_watermark().get_lsn(),
+                                                      get_monotonic_time());
+  limit_lsn_ = status.leadership.is_primary ? compute_quorum_credit(status)
+                                            : node_.get_archiver().compute_backlog_limit();
+}
+
+void DiskMonitor::limit_retention(const disk::Decision& decision,
+                                  const replication::Status& status) {
+  wal::Wal& wal = node_.get_wal();
+  node_.get_replicator().set_peer_wal_keep_size(std::max(
+      std::min(decision.peer_keep_size, max_peer_wal_keep_size_.load()), disk::kMinPeerKeepSize));
+  node_.get_archiver().update_retention(status, decision.archive_keep_size);
   node_.get_archiver().update_commit_times(status);
-  if (wal_size > peer_keep_size) {
+  wal.get_retention().revoke_holds(decision.min_retained_lsn);
+  if (decision.should_remove_wal) {
     wal.remove_unretained_segments();
   }
 }
 
-void DiskMonitor::check_free_space(const DiskSpace& space) {
+void DiskMonitor::limit_writes(const disk::Decision& decision) {
+  replication::Replicator& replicator = node_.get_replicator();
+  replicator.set_disk_report({replicator.is_non_voter()
+                                  ? node_.get_slot_service().get_oldest_decodable_lsn()
+                                  : node_.get_wal().get_retention().get_oldest_lsn(),
+                              decision.usable_size, decision.granted_lsn});
   wal::Wal& wal = node_.get_wal();
-  if (space.available_size < space.reserve_size + estimate_value_flush_size() &&
-      wal.get_flush_watermark().get_lsn() >
-          wal.get_retention().get_oldest_lsn() + wal::WalOptions().segment_size &&
-      space.can_take_checkpoint()) {
-    checkpointer_.request_checkpoint();
-  }
-  // The last quarter of the reserve is for the checkpoints and slot records that free space.
-  const bool is_space_exhausted = space.available_size < space.reserve_size / 4;
-  if (std::exchange(is_space_exhausted_, is_space_exhausted) != is_space_exhausted) {
-    wal.set_space_exhausted(is_space_exhausted);
+  if (std::exchange(is_space_exhausted_, decision.refuses_writes) != decision.refuses_writes) {
+    wal.set_space_exhausted(decision.refuses_writes);
     log_warning("{} bytes of disk space are available; {} transactions; WAL is retained for {}",
-                space.available_size, is_space_exhausted ? "refusing" : "accepting",
+                decision.space.available_size, decision.refuses_writes ? "refusing" : "accepting",
                 wal.get_retention().describe_holds());
   }
 }

@@ -1,5 +1,9 @@
 #pragma once
 
+#include <optional>
+
+#include "disk/ledger.h"
+#include "node/standby_credit.h"
 #include "runtime/worker.h"
 #include "storage/store.h"
 
@@ -8,26 +12,28 @@ namespace walshift::node {
 class Checkpointer;
 class Node;
 class Replayer;
-struct DiskSpace;
 struct NodeOptions;
 
-// Limits the retained WAL to the disk's space, and reacts to a full disk, missing files and
-// checksum failures, until it is destroyed.
-class DiskMonitor {
+// Connects the disk ledger to the node, and reacts to missing files and checksum failures, until it
+// is destroyed.
+class DiskMonitor final : private disk::UsageSource {
  public:
   // The arguments must outlive the DiskMonitor.
   DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
               const Replayer& replayer, Checkpointer& checkpointer);
+  ~DiskMonitor() override;
 
   // Thread-safe.
   void set_max_peer_wal_keep_size(uint64_t size) { max_peer_wal_keep_size_ = size; }
 
  private:
+  disk::Usage get_usage() override;
+  void request_checkpoint() override;
+
   void run_checks();
-  uint64_t estimate_value_flush_size() const;
-  void limit_backlog();
-  void limit_retention(const DiskSpace& space);
-  void check_free_space(const DiskSpace& space);
+  void update_peer_limits(const replication::Status& status);
+  void limit_retention(const disk::Decision& decision, const replication::Status& status);
+  void limit_writes(const disk::Decision& decision);
   void check_store_files();
   void check_corruption();
 
@@ -38,12 +44,12 @@ class DiskMonitor {
   Checkpointer& checkpointer_;
   std::atomic<uint64_t> max_peer_wal_keep_size_;
   bool is_space_exhausted_ = false;
-  // After its deadline, a limit of the backlog no longer pauses the WAL stream.
-  TimePoint soft_pause_deadline_;
-  TimePoint hard_pause_deadline_;
+  FollowerTracker follower_tracker_;
+  std::atomic<Lsn> follower_lsn_ = kMaxLsn;  // See disk::Usage, as for the next.
+  std::atomic<Lsn> limit_lsn_ = kMaxLsn;
   bool has_requested_reseed_ = false;
   TimePoint next_file_check_time_;
-  runtime::Worker worker_;
+  std::optional<runtime::Worker> worker_;
 };
 
 }  // namespace walshift::node

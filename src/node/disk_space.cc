@@ -32,8 +32,7 @@ void apply_quota(int descriptor, unsigned type, unsigned id, std::filesystem::sp
 
 }  // namespace
 
-DiskSpace get_disk_space(const Path& directory) {
-  constexpr uint64_t kMaxReserveSize = uint64_t{1} << 30;
+disk::Space get_disk_space(const Path& directory) {
   // statvfs reflects only a project quota.
   std::filesystem::space_info space = std::filesystem::space(directory);
   if (const int descriptor = ::open(directory.c_str(), O_PATH | O_CLOEXEC); descriptor >= 0) {
@@ -44,8 +43,7 @@ DiskSpace get_disk_space(const Path& directory) {
     apply_quota(descriptor, GRPQUOTA, inherits_group ? status.st_gid : ::getegid(), space);
     ::close(descriptor);
   }
-  return {injection::is_held("disk_full") ? 0 : space.available,
-          std::min<uint64_t>(kMaxReserveSize, space.capacity / 10)};
+  return {injection::is_held("disk_full") ? 0 : space.available, space.capacity};
 }
 
 }  // namespace walshift::node

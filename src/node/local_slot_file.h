@@ -24,10 +24,16 @@ class LocalSlotFile {
   void save_slots(std::string_view bytes, std::string_view fallback_bytes);
 
  private:
+  void write_files(std::string_view bytes, std::string_view fallback_bytes);
+  void allocate_spare_file(uint64_t file_size);
+
   const Path path_;
   const Path fallback_path_;
   std::optional<std::string> saved_fallback_bytes_;
   bool has_lost_file_ = false;
+  // Has no name. Its space lets a slot be dropped on a full disk.
+  std::optional<File> spare_file_;
+  uint64_t spare_size_ = 0;  // The largest file that it suffices for.
 };
 
 }  // namespace walshift::node

@@ -10,6 +10,7 @@
 #include "node/integrity_scanner.h"
 #include "node/quarantine.h"
 #include "node/range_repairer.h"
+#include "node/standby_credit.h"
 #include "node/successor_lag.h"
 #include "replication/problems.h"
 #include "replication/vote_file.h"
@@ -66,13 +67,16 @@ wal::WalOptions make_wal_options(const NodeOptions& options, Lsn redo_lsn) {
 }
 
 storage::StoreOptions make_store_options(const NodeOptions& options, Lsn redo_lsn,
-                                         const wal::Wal& wal) {
+                                         const wal::Wal& wal,
+                                         std::shared_ptr<disk::Ledger> disk_ledger) {
   return {.directory = get_store_directory(options.directory),
           .min_applied_lsn = redo_lsn == wal::kFirstLsn ? kInvalidLsn : redo_lsn,
           .wait_for_wal = [&wal] { wal.wait_for_replayed_records(); },
           .has_version_4 =
               [&wal](Lsn lsn) { return wal.get_cluster_version_at(lsn) >= kFormatVersion4; },
-          .can_repair_from_peers = can_recover_from_peers(options)};
+          .can_repair_from_peers = can_recover_from_peers(options),
+          .disk_ledger = std::move(disk_ledger),
+          .disk_capacity = get_disk_space(options.directory).capacity};
 }
 
 }  // namespace
@@ -132,9 +136,11 @@ Node::Node(NodeOptions options)
       directory_(options_.directory, options_.replication.system_identifier,
                  options_.replication.node_id),
       initial_checkpoint_(directory_.load_checkpoint()),
+      disk_ledger_(
+          std::make_shared<disk::Ledger>([this] { return get_disk_space(options_.directory); })),
       wal_(make_wal_options(options_, initial_checkpoint_.redo_lsn)),
       store_(transaction::open_store(
-          make_store_options(options_, initial_checkpoint_.redo_lsn, wal_))),
+          make_store_options(options_, initial_checkpoint_.redo_lsn, wal_, disk_ledger_))),
       redo_end_lsn_(verify_recovery_state(wal_, *store_, initial_checkpoint_.redo_lsn)),
       database_(wal_, *store_, make_spill_options()),
       replicator_(make_replication_options(), wal_, *this),
@@ -144,6 +150,7 @@ Node::Node(NodeOptions options)
       scanner_(std::make_unique<IntegrityScanner>(options_.directory, wal_, *store_)),
       slot_service_({.node_id = options_.replication.node_id,
                      .directory = options_.directory,
+                     .disk_ledger = disk_ledger_,
                      .limits = options_.slot_limits,
                      .checkpoint_state = initial_checkpoint_.slot_state,
                      .is_seeded = directory_.is_seeded(),
@@ -156,11 +163,10 @@ Node::~Node() { stop(); }
 transaction::SpillOptions Node::make_spill_options() const {
   transaction::SpillOptions options = options_.spill;
   options.directory = options_.directory / "spill";
-  options.get_usable_disk_size = [this] {
-    return get_disk_space(options_.directory).get_usable_size();
-  };
-  options.check_standby_disk_space = [this](uint64_t size) {
-    slot_service_.check_standby_disk_space(size);
+  options.get_usable_disk_size = [this] { return disk_ledger_->measure_usable_size(); };
+  options.check_standby_disk_space = [this](uint64_t logged_size, uint64_t expected_size) {
+    check_standby_space(replicator_.get_status(), slot_service_.has_valid_cluster_slot(),
+                        wal_.get_insert_watermark().get_lsn(), logged_size, expected_size);
   };
   return options;
 }
@@ -169,6 +175,7 @@ replication::Options Node::make_replication_options() {
   replication::Options options = options_.replication;
   options.directory = options_.directory;
   options.committed_lsn = redo_end_lsn_;
+  options.disk_ledger = disk_ledger_.get();
   options.get_read_wait_start = storage::get_oldest_read_start;
   options.has_cold_caches = [this] { return cache_warmer_->is_cold(); };
   if (!options_.can_create_cluster) {
@@ -211,7 +218,6 @@ void Node::start() {
   checkpointer_.emplace(options_.checkpoint, directory_, wal_, *store_, database_, slot_service_,
                         *replayer_);
   archiver_->set_directory(options_.disk.archive_directory);
-  set_backlog_limits(kInvalidLsn, kInvalidLsn);  // Until the monitor has measured the free space.
   disk_monitor_.emplace(options_, *this, *store_, *replayer_, *checkpointer_);
   replicator_.start();
   slot_service_.start();
@@ -422,12 +428,6 @@ void Node::export_seed(const Path& output_directory, NodeId recipient_id) {
   write_control(output_directory, {options_.replication.system_identifier, recipient_id,
                                    directory_.load_checkpoint()});
   store_->export_checkpoint(get_store_directory(output_directory));
-}
-
-bool Node::should_pause_stream(bool delays_commits) {
-  const Lsn end_lsn = wal_.get_insert_watermark().get_lsn();
-  return end_lsn >= (delays_commits ? hard_backlog_limit_ : soft_backlog_limit_) &&
-         replicator_.get_commit_watermark().get_lsn() >= end_lsn;
 }
 
 Lsn Node::find_seed_start(Lsn corrupt_lsn) {

@@ -36,7 +36,7 @@ struct NodeOptions {
   CheckpointOptions checkpoint;
   DiskOptions disk;
   SlotLimits slot_limits;
-  transaction::SpillOptions spill;  // The node sets `directory` and `get_usable_disk_size`.
+  transaction::SpillOptions spill;  // The node sets `directory` and the disk checks.
 
   // See initialization_marker.h. An empty path writes no marker.
   bool can_create_cluster = true;
@@ -105,12 +105,6 @@ class Node final : private replication::Listener {
   // Throws 53100 if this standby would refuse writes that the current primary accepts.
   void check_promotion() const;
 
-  // A standby pauses its stream beyond `hard_lsn`, or beyond `soft_lsn` if no commit waits for it.
-  void set_backlog_limits(Lsn soft_lsn, Lsn hard_lsn) {
-    soft_backlog_limit_ = soft_lsn;
-    hard_backlog_limit_ = hard_lsn;
-  }
-
   // Returns whether a seed has needed a checkpoint since the last call.
   bool take_checkpoint_request() { return is_checkpoint_required_.exchange(false); }
 
@@ -125,6 +119,7 @@ class Node final : private replication::Listener {
   void set_checkpoint_options(CheckpointOptions options) { checkpointer_->set_options(options); }
   void set_disk_options(const DiskOptions& options);
 
+  disk::Ledger& get_disk_ledger() { return *disk_ledger_; }
   wal::Wal& get_wal() { return wal_; }
   storage::Store& get_store() { return *store_; }
   transaction::Database& get_database() { return database_; }
@@ -149,7 +144,6 @@ class Node final : private replication::Listener {
   void on_reopen_required() override { options_.on_reopen_required(); }
   Lsn find_seed_start_lsn(NodeId recipient_id) override;
   void export_seed(const Path& output_directory, NodeId recipient_id) override;
-  bool should_pause_stream(bool delays_commits) override;
   Lsn find_seed_start(Lsn corrupt_lsn) override;
   void verify_seed_file(const Path& path) override;
   void send_key_range(replication::Channel& channel) override;
@@ -159,8 +153,6 @@ class Node final : private replication::Listener {
   const Checkpoint initial_checkpoint_;
   // A seed can outlast checkpointer_, so the disk monitor forwards its request.
   std::atomic<bool> is_checkpoint_required_ = false;
-  std::atomic<Lsn> soft_backlog_limit_ = kMaxLsn;
-  std::atomic<Lsn> hard_backlog_limit_ = kMaxLsn;
   std::atomic<Term> writable_term_ = 0;
   mutable Mutex problem_mutex_;
   std::optional<Problem> migration_problem_ GUARDED_BY(problem_mutex_);
@@ -168,6 +160,7 @@ class Node final : private replication::Listener {
   std::optional<Problem> relay_problem_ GUARDED_BY(problem_mutex_);
   std::atomic<uint64_t> won_election_count_ = 0;
   std::atomic<TimePoint> recent_primary_expiry_;  // kNoDeadline while a primary is known.
+  const std::shared_ptr<disk::Ledger> disk_ledger_;
   wal::Wal wal_;
   const std::unique_ptr<storage::Store> store_;
   const Lsn redo_end_lsn_;  // The newest WAL that the row store had when it was opened.

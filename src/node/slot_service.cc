@@ -34,9 +34,6 @@ constexpr Duration kReseedDelay = 1s;
 // How long a node that lacks the WAL of a slot waits for members that may have it.
 constexpr Duration kMemberWaitTimeout = 30s;
 
-// Invalidating a slot that lags less than this would free next to nothing.
-constexpr uint64_t kMinimumReclaimableSize = uint64_t{32} << 20;
-
 // While this file exists, a slot may lack WAL that the node has discarded for lack of space.
 constexpr std::string_view kDiscardMarkerName = "slot_wal_discarded";
 
@@ -250,13 +247,10 @@ void SlotService::run_maintenance() {
     isolation_time_ = std::min(isolation_time_.load(), make_deadline(kIsolationTimeout));
     last_outage_time_ = get_monotonic_time();
   }
-  const DiskSpace space = get_disk_space(options_.directory);
+  const disk::Decision decision = options_.disk_ledger->update_decision();
   const bool is_non_voter = replicator_.is_non_voter();
-  replicator_.set_disk_report(
-      {is_non_voter ? get_oldest_decodable_lsn() : wal_.get_retention().get_oldest_lsn(),
-       space.get_usable_size()});
-  discard_backlog_wal(space);
-  slot::Limits limits = compute_limits(space);
+  discard_backlog_wal(decision);
+  slot::Limits limits = compute_limits(decision);
   if (is_non_voter) {
     // It gives up its own copy of the WAL, and the slots continue on the other nodes.
     limits.are_local = true;
@@ -266,7 +260,7 @@ void SlotService::run_maintenance() {
   {
     const LockGuard lock(mutex_);
     state_machine_.run_maintenance(limits);
-    expire_reader_holds_unlocked(space.available_size < space.reserve_size);
+    expire_reader_holds_unlocked(decision.shortage_size > 0);
     event_log_.log_invalidations();
     ++version_;
     is_discard_complete =
@@ -277,7 +271,7 @@ void SlotService::run_maintenance() {
   if (is_discard_complete) {
     std::filesystem::remove(options_.directory / kDiscardMarkerName);
   }
-  if (space.available_size < space.reserve_size) {
+  if (decision.shortage_size > 0) {
     database_.get_value_reclaimer().request_compaction();
   }
   remove_settled_markers();
@@ -289,30 +283,18 @@ void SlotService::set_limits(const SlotLimits& limits) {
   limits_ = limits;
 }
 
-// Returns the LSN before which the slots must release their WAL to restore the reserve.
-Lsn SlotService::compute_disk_limit(const DiskSpace& space, Lsn applied_lsn) const {
-  if (space.available_size >= space.reserve_size) {
-    return kInvalidLsn;
-  }
-  return std::min(
-      wal_.get_retention().get_oldest_lsn() + (space.reserve_size - space.available_size),
-      subtract_saturating(applied_lsn, kMinimumReclaimableSize));
-}
-
 // The record that advances, drops or invalidates a slot may follow more WAL than the disk can hold.
 // A slot that still needs the discarded WAL at the end of the backlog is invalidated.
-void SlotService::discard_backlog_wal(DiskSpace space) {
-  const Lsn applied_lsn = database_.get_applied_watermark().get_lsn();
-  if (space.available_size < space.reserve_size) {
-    // The compaction that frees some of the retired values needs room for a copy of the others.
-    space.reserve_size += database_.get_value_reclaimer().get_retired_size();
-  }
-  const Lsn limit_lsn = compute_disk_limit(space, applied_lsn);
-  if (limit_lsn <= wal_.get_retention().get_oldest_lsn() || !replicator_.get_status().has_backlog) {
+void SlotService::discard_backlog_wal(const disk::Decision& decision) {
+  if (decision.min_retained_lsn <= decision.usage.oldest_lsn ||
+      !(options_.disk_ledger->is_stream_paused() || replicator_.get_status().has_backlog)) {
     return;
   }
-  const Lsn segment_end_lsn =
-      std::min(wal_.find_segment_end(limit_lsn), applied_lsn - kMinimumReclaimableSize);
+  // The compaction that frees some of the retired values needs room for a copy of the others.
+  const Lsn limit_lsn =
+      decision.min_retained_lsn + database_.get_value_reclaimer().get_retired_size();
+  const Lsn segment_end_lsn = std::min(wal_.find_segment_end(limit_lsn - 1),
+                                       decision.usage.applied_lsn - disk::kMinRetainedSize);
   try {
     if (const Path path = options_.directory / kDiscardMarkerName; !std::filesystem::exists(path)) {
       write_file_atomically(path, "");
@@ -324,7 +306,7 @@ void SlotService::discard_backlog_wal(DiskSpace space) {
   discarded_lsn_ = std::max(discarded_lsn_.load(), state_machine_.get_restart_lsn(segment_end_lsn));
 }
 
-slot::Limits SlotService::compute_limits(const DiskSpace& space) {
+slot::Limits SlotService::compute_limits(const disk::Decision& decision) {
   const SlotLimits configured = [this] {
     const LockGuard lock(mutex_);
     return limits_;
@@ -345,12 +327,10 @@ slot::Limits SlotService::compute_limits(const DiskSpace& space) {
         std::max(limits.minimum_restart_lsn,
                  subtract_saturating(applied_lsn, *configured.max_wal_keep_size));
   }
-  limits.minimum_restart_lsn =
-      std::max(limits.minimum_restart_lsn, compute_disk_limit(space, applied_lsn));
+  limits.minimum_restart_lsn = std::max(limits.minimum_restart_lsn, decision.min_retained_lsn);
   // After a crash, a discard can have erased values whose WAL still exists.
   limits.minimum_confirmed_lsn = database_.get_value_reclaimer().get_reclaimed_lsn();
-  if (const Lsn overdue_value_lsn = find_overdue_value_lsn();
-      space.available_size < space.reserve_size) {
+  if (const Lsn overdue_value_lsn = find_overdue_value_lsn(); decision.shortage_size > 0) {
     limits.minimum_confirmed_lsn = std::max(limits.minimum_confirmed_lsn, overdue_value_lsn);
   }
   if (!lacks_slot_wal()) {
@@ -406,7 +386,7 @@ Lsn SlotService::find_overdue_value_lsn() {
   if (std::exchange(oldest_retired_lsn_, lsn) != lsn) {
     oldest_retired_since_ = now;
   }
-  return lsn != kMaxLsn && reclaimer.get_retired_size() >= kMinimumReclaimableSize &&
+  return lsn != kMaxLsn && reclaimer.get_retired_size() >= disk::kMinRetainedSize &&
                  now - oldest_retired_since_ >= kValueConfirmationTimeout
              ? lsn
              : kInvalidLsn;
@@ -496,28 +476,9 @@ bool SlotService::is_waiting_for_members() const {
              });
 }
 
-// A standby below its reserve invalidates the cluster slots for every node.
-void SlotService::check_standby_disk_space(uint64_t logged_size) const {
-  if (const LockGuard lock(mutex_);
-      logged_size < kMinimumReclaimableSize / 2 ||
-      !state_machine_.get_slot_set(slot::Scope::kCluster).has_valid_slot()) {
-    return;
-  }
-  const Lsn end_lsn = wal_.get_insert_watermark().get_lsn();
-  const replication::Status status = replicator_.get_status();
-  for (const replication::PeerStatus& peer : status.peers) {
-    // The standby has yet to log and to stage this part.
-    const uint64_t pending_size =
-        std::min(logged_size, subtract_saturating(end_lsn, peer.flush_lsn));
-    if (peer.is_reachable && !status.membership.has_non_voter(peer.id) &&
-        logged_size + (2 * pending_size) >= peer.disk.usable_size) {
-      throw Error(sql_state::kDiskFull,
-                  "not enough disk space on node {} for a large transaction: {} bytes are usable",
-                  peer.id, peer.disk.usable_size)
-          .with_detail("That node would invalidate replication slots to free space.")
-          .with_hint("Free disk space there, or divide the changes among several transactions.");
-    }
-  }
+bool SlotService::has_valid_cluster_slot() const {
+  const LockGuard lock(mutex_);
+  return state_machine_.get_slot_set(slot::Scope::kCluster).has_valid_slot();
 }
 
 // Returns false if the slots must be invalidated instead. A node reseeds only once, and a standby

@@ -9,8 +9,8 @@
 
 #include "common/file.h"
 #include "common/mutex.h"
+#include "disk/ledger.h"
 #include "node/creation_markers.h"
-#include "node/disk_space.h"
 #include "node/local_slot_file.h"
 #include "node/slot_event_log.h"
 #include "replication/replicator.h"
@@ -43,6 +43,7 @@ using SessionSignalHandler = std::function<void(int32_t process_id, slot::Operat
 struct SlotServiceOptions {
   NodeId node_id = kNoNode;
   Path directory;  // Holds the file "local_slots". Must exist.
+  std::shared_ptr<disk::Ledger> disk_ledger = std::make_shared<disk::Ledger>();
   SlotLimits limits;
 
   // From capture_state at the redo LSN; empty if the log is replayed from its beginning.
@@ -231,9 +232,8 @@ class SlotService final : private slot::Environment {
   // Returns true while the node lacks such WAL, and waits for an absent member that may have it.
   bool is_waiting_for_members() const;
 
-  // For the primary: throws 53100 if a commit that has logged `logged_size` bytes would take a
-  // standby so near its reserve that slots are at risk.
-  void check_standby_disk_space(uint64_t logged_size) const;
+  bool has_valid_cluster_slot() const;
+  Lsn get_oldest_decodable_lsn() const;
 
   // Returns true if effective_wal_level is logical. Lock-free.
   bool is_rich() const { return is_rich_; }
@@ -347,16 +347,14 @@ class SlotService final : private slot::Environment {
   void announce_slot_creation_unlocked(Term term) REQUIRES(mutex_);
   void run_maintenance();
   void apply_slot_record_unlocked(const wal::Record& record) REQUIRES(mutex_);
-  slot::Limits compute_limits(const DiskSpace& space);
-  Lsn compute_disk_limit(const DiskSpace& space, Lsn applied_lsn) const;
-  void discard_backlog_wal(DiskSpace space);
+  slot::Limits compute_limits(const disk::Decision& decision);
+  void discard_backlog_wal(const disk::Decision& decision);
   bool are_sessions_lost_unlocked(const replication::PeerStatus& peer) const REQUIRES(mutex_);
   bool has_primary(const replication::Leadership& leadership) const;
   bool is_isolated() const;
   Duration update_available_duration(const replication::Leadership& leadership);
   bool has_standby_with_slot_wal() const;
   bool can_restore_slot_wal() const;
-  Lsn get_oldest_decodable_lsn() const;
   // Returns whether this node is a non-voter that no longer has all that `slot` needs.
   bool has_discarded_slot(const slot::Slot& slot) const;
   bool try_restore_slot_wal(const replication::Leadership& leadership, Duration available_duration);

@@ -24,10 +24,6 @@ class Listener {
   // Called for each acknowledgment, so it must take no lock.
   virtual consensus::ReplayProgress get_replay_progress() const = 0;
 
-  // Returns whether the next batch of WAL must wait for disk space, given whether that would
-  // delay commits. Must take no lock.
-  virtual bool should_pause_stream(bool /*delays_commits*/) { return false; }
-
   // Asks for the node to be closed and opened again: to install a seed (reseed.h), or to end the
   // sessions that read a history which the primary lacks.
   virtual void on_reopen_required() = 0;

@@ -8,6 +8,10 @@
 #include "common/rotating_secret.h"
 #include "consensus/membership.h"
 
+namespace walshift::disk {
+class Ledger;
+}
+
 namespace walshift::runtime {
 class TlsContext;
 }
@@ -30,6 +34,7 @@ struct Options {
   Duration election_timeout = 1200ms;
   uint64_t max_peer_wal_keep_size = UINT64_MAX;  // Until Replicator::set_peer_wal_keep_size.
   uint64_t max_seed_rate = uint64_t{1} << 30;    // Bytes per second to a member that reseeds.
+  disk::Ledger* disk_ledger = nullptr;           // If null, nothing waits for disk space.
 
   // Returns the oldest version that a peer may speak. The Replicator sets it.
   std::function<FormatVersion()> get_cluster_version = [] { return kFormatVersion1; };

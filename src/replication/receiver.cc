@@ -4,6 +4,7 @@
 
 #include "common/corruption.h"
 #include "common/log.h"
+#include "disk/ledger.h"
 #include "replication/failure_log.h"
 #include "replication/reseed.h"
 
@@ -99,20 +100,20 @@ bool Receiver::receive_from(NodeId source_id) {
       failing_since_ = kNoDeadline;
       consensus_.set_fallback_source(is_fallback ? source_id : kNoNode);
     }
-    while (size > 0 && should_pause_stream()) {
-      runtime::sleep_for(options_.heartbeat_interval / 4);
-    }
     return is_fallback && size == 0 && get_monotonic_time() >= retry_time;
   };
   return receive_wal_stream(channel, wal_, consensus_, options_.election_timeout, progress_,
-                            should_stop);
+                            std::bind_front(&Receiver::wait_for_credit, this), should_stop);
 }
 
-// A backlog that fills the disk would delay commits forever.
-bool Receiver::should_pause_stream() const {
-  const bool delays_commits = !consensus_.can_peers_commit();
-  return listener_.should_pause_stream(delays_commits) &&
-         (!delays_commits || consensus_.has_backlog());
+// Standbys fill together, so those that are current pause only for a shortage of their own WAL.
+void Receiver::wait_for_credit(Lsn start_lsn, size_t size) const {
+  if (options_.disk_ledger != nullptr) {
+    options_.disk_ledger->wait_for_credit(start_lsn, size, [this] {
+      return consensus_.has_backlog() && consensus_.can_peers_commit() ? disk::WalClass::kBulk
+                                                                       : disk::WalClass::kCommit;
+    });
+  }
 }
 
 void Receiver::receive_from_other_members() {

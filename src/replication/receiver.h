@@ -29,7 +29,7 @@ class Receiver {
  private:
   void run_stream();
   bool receive_from(NodeId source_id);
-  bool should_pause_stream() const;
+  void wait_for_credit(Lsn start_lsn, size_t size) const;
   void receive_from_other_members();
   void accept_seed(const wal::Wal& seed_wal);
   void run_reseed();

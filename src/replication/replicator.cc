@@ -128,7 +128,7 @@ class Replicator::Implementation final : private consensus::Environment {
     return network_.get_link_quality(peer_id);
   }
   consensus::DiskReport get_disk_report() const override {
-    return {oldest_lsn_, usable_disk_size_};
+    return {oldest_lsn_, usable_disk_size_, credit_lsn_};
   }
   consensus::CpuLoad get_cpu_load() const override { return cpu_monitor_.get_load(); }
   uint32_t get_cpu_limit_millicores() const override { return read_cpu_limit_millicores(); }
@@ -662,6 +662,7 @@ class Replicator::Implementation final : private consensus::Environment {
   std::atomic<bool> is_non_voter_ = false;
   std::atomic<Lsn> oldest_lsn_ = kMaxLsn;
   std::atomic<uint64_t> usable_disk_size_ = UINT64_MAX;
+  std::atomic<Lsn> credit_lsn_ = kMaxLsn;
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
   std::atomic<TimePoint> next_low_lag_request_time_ = consensus::kNever;
   Mutex mutex_;
@@ -773,6 +774,7 @@ void Replicator::continue_transfer() {
 void Replicator::set_disk_report(const consensus::DiskReport& report) {
   implementation_->oldest_lsn_ = report.oldest_lsn;
   implementation_->usable_disk_size_ = report.usable_size;
+  implementation_->credit_lsn_ = report.credit_lsn;
 }
 
 void Replicator::set_peer_wal_keep_size(uint64_t size) {

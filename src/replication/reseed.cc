@@ -255,6 +255,7 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
   const runtime::Watermark& end_watermark =
       primary_state != nullptr ? wal.get_insert_watermark() : commit_watermark;
   const auto hold = wal.get_retention().acquire_oldest_hold("a seed or backup");
+  hold->allow_revocation();
   // A primary omits corrupt WAL, since it is the last source and may need the recipient for its
   // quorum.
   if (primary_state != nullptr && primary_state->corrupt_lsn >= hold->get_lsn()) {

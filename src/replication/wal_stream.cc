@@ -222,6 +222,7 @@ void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& com
 
 bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
                         Duration idle_timeout, StreamProgress& progress,
+                        const std::function<void(Lsn, size_t)>& wait_for_credit,
                         const std::function<bool(size_t)>& should_stop) {
   const absl::Cleanup reset_progress = [&progress] { progress = {}; };
   wal::LogPosition position = wal.get_insert_position();
@@ -248,6 +249,9 @@ bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& c
     const auto end_term = frame.read_fixed<Term>();
     const std::string_view records = frame.get_remaining();
     const wal::LogPosition end{end_term, position.lsn + records.size()};
+    if (!records.empty()) {
+      wait_for_credit(position.lsn, records.size());
+    }
     const auto can_append = [&] {
       return validate_records(position, records) == end && consensus.can_replicate(end);
     };

@@ -19,6 +19,9 @@ struct Backlog {
   // Returns true if flushes and compactions must write faster.
   bool is_behind() const;
 
+  // Returns true if RocksDB soon delays flushes and writes until level 0 is compacted.
+  bool is_level_0_full() const { return level_0_file_count >= kLevel0DelayFileCount - 4; }
+
   // Returns 0 while bulk writers need no limit. RocksDB delays all writes somewhat above 1.
   double get_pressure() const;
 

@@ -10,6 +10,7 @@
 
 #include "common/clock.h"
 #include "common/error.h"
+#include "storage/compaction_reserver.h"
 
 namespace walshift::storage {
 namespace {
@@ -86,6 +87,7 @@ class RetryingFile final : public rocksdb::FSWritableFileOwnerWrapper {
     };
     rocksdb::IOStatus status = retry_while_disk_full(should_wait_, write_bytes);
     size_ += status.ok() ? bytes.size() : 0;
+    CompactionReserver::record_write(bytes.size());
     return status;
   }
 

@@ -37,6 +37,10 @@ constexpr size_t kMaxRepeatedCopySize = 1024;
 constexpr size_t kMemorySizePerJob = size_t{128} << 20;
 constexpr size_t kMaxJobCount = 20;
 
+// A compaction of level 0 rewrites about 8 memtables' size, and 20 under load: a tenth of the disk.
+constexpr uint64_t kDiskSizePerMemtable = 192;
+constexpr uint64_t kMinDiskLimitedSize = uint64_t{4} << 20;
+
 class PatchMergeOperator final : public rocksdb::MergeOperator {
  public:
   explicit PatchMergeOperator(PatchFunction apply_patch) : apply_patch_(apply_patch) {}
@@ -204,9 +208,11 @@ std::shared_ptr<rocksdb::MergeOperator> make_merge_operator(PatchFunction apply_
 rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   const size_t budget_bytes = get_store_memory_limit();
   const size_t divisor = store_options.scale_divisor;
+  const size_t disk_limit =
+      std::max(store_options.disk_capacity / kDiskSizePerMemtable, kMinDiskLimitedSize);
   // Checkpoints would flush larger memtables before they are full.
   rocksdb::Options options = make_common_options(
-      budget_bytes / 4, std::min(budget_bytes / 8, size_t{128} << 20) / divisor);
+      budget_bytes / 4, std::min({budget_bytes / 8, size_t{128} << 20, disk_limit}) / divisor);
   // Each compaction of level 0 rewrites the whole next level, so it waits for many files, and the
   // two have about the same size: a file is half of its memtable (journal/compaction-cost.md).
   options.level0_file_num_compaction_trigger = kLevel0CompactionFileCount;
@@ -214,7 +220,7 @@ rocksdb::Options make_rocksdb_options(const StoreOptions& store_options) {
   options.level0_stop_writes_trigger = kLevel0StopFileCount;
   options.max_bytes_for_level_base = options.write_buffer_size / 2 * kLevel0CompactionFileCount;
   options.target_file_size_base =
-      std::max(options.write_buffer_size / 2, (size_t{32} << 20) / divisor);
+      std::max(options.write_buffer_size / 2, std::min(size_t{32} << 20, disk_limit / 2) / divisor);
   // The entries are for level 0, the base level, the next, and all below. So only the cold levels
   // of a large store pay for Zstandard, whose higher levels gain nothing (journal/table-files.md).
   options.compression_per_level = {rocksdb::kLZ4Compression, rocksdb::kLZ4Compression,

@@ -1,6 +1,7 @@
 #include "storage/store.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <rocksdb/sst_file_manager.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <unistd.h>
 
@@ -18,6 +19,7 @@
 #include "runtime/task.h"
 #include "storage/batch.h"
 #include "storage/block_repair.h"
+#include "storage/compaction_reserver.h"
 #include "storage/hot_set.h"
 #include "storage/key_filter.h"
 #include "storage/memtable.h"
@@ -140,6 +142,7 @@ class Store::Writer {
         cache_(budget),
         patcher_(options.apply_patch),
         can_unlink_files_(options.has_version_4),
+        pacer_(database, options.disk_ledger.get()),
         reclaimer_(database, pacer_, options.scale_divisor) {}
 
   ValueCache& get_value_cache() { return cache_; }
@@ -305,7 +308,7 @@ class Store::Writer {
   KeyFilter key_filter_{database_, get_store_memory_limit() / 8};
   ValuePatcher patcher_;
   const std::function<bool(Lsn)> can_unlink_files_;
-  WritePacer pacer_{database_};
+  WritePacer pacer_;
   RangeReclaimer reclaimer_;
   std::atomic<uint64_t> read_count_ = 0;
   std::atomic<bool> is_writing_ = false;
@@ -333,7 +336,9 @@ class Store::CompactionCounter final : public rocksdb::EventListener {
 };
 
 Store::Store(const StoreOptions& options)
-    : compaction_counter_(std::make_shared<CompactionCounter>()),
+    : disk_ledger_(options.disk_ledger),
+      compaction_reserver_(std::make_shared<CompactionReserver>(disk_ledger_)),
+      compaction_counter_(std::make_shared<CompactionCounter>()),
       has_version_4_(options.has_version_4),
       parity_listener_(std::make_shared<ParityListener>(options)),
       repaired_ranges_(std::make_unique<RepairedRanges>()) {
@@ -353,8 +358,11 @@ Store::Store(const StoreOptions& options)
     }
   }
   rocksdb::Options rocksdb_options = make_rocksdb_options(options);
+  file_manager_ = rocksdb_options.sst_file_manager;
+  base_level_size_ = rocksdb_options.max_bytes_for_level_base;
   rocksdb_options.listeners.push_back(compaction_counter_);
   rocksdb_options.listeners.push_back(parity_listener_);
+  rocksdb_options.listeners.push_back(compaction_reserver_);
   rocksdb_options.listeners.push_back(make_flush_listener(options.wait_for_wal));
   std::filesystem::create_directory(options.directory);  // Otherwise RocksDB logs an error.
   set_waiting_for_space(false);                          // Opening on a full disk fails with 53100.
@@ -384,7 +392,7 @@ Store::Store(const StoreOptions& options)
   hot_set_ = std::make_unique<HotSet>(*this, writer_->get_value_cache(), *range_cache_);
 }
 
-Store::~Store() = default;
+Store::~Store() { compaction_reserver_->cancel_waits(); }
 
 uint64_t Store::get_compaction_count() const { return compaction_counter_->count; }
 
@@ -474,6 +482,15 @@ uint64_t Store::get_unflushed_size() const {
   uint64_t size = 0;
   database_->GetIntProperty(rocksdb::DB::Properties::kCurSizeAllMemTables, &size);
   return size;
+}
+
+uint64_t Store::get_table_size() const { return file_manager_->GetTotalSize(); }
+
+uint64_t Store::estimate_compaction_size() const {
+  // Level 0 is as large as the next level when it is due, and that level grows with its backlog.
+  const uint64_t file_count =
+      std::max<uint64_t>(get_backlog().level_0_file_count, kLevel0CompactionFileCount);
+  return std::min(get_table_size(), 2 * base_level_size_ * file_count / kLevel0CompactionFileCount);
 }
 
 void Store::check_files_exist() const {

@@ -10,16 +10,19 @@
 
 #include "common/file.h"
 #include "common/identifiers.h"
+#include "disk/ledger.h"
 #include "storage/backlog.h"
 
 namespace rocksdb {
 class DB;
 class Snapshot;
+class SstFileManager;
 }  // namespace rocksdb
 
 namespace walshift::storage {
 
 class Batch;
+class CompactionReserver;
 class HotSet;
 class ParityListener;
 class RangeCache;
@@ -46,6 +49,11 @@ struct StoreOptions {
 
   // From cluster version 4, the store then opens and takes writes although table files are damaged.
   bool can_repair_from_peers = false;
+
+  // Compactions and bulk writers reserve their space in it.
+  std::shared_ptr<disk::Ledger> disk_ledger = std::make_shared<disk::Ledger>();
+  // A small disk gets smaller memtables, levels and files, so that its compactions fit.
+  uint64_t disk_capacity = disk::kUnlimitedSize;
 
   // Divides the sizes of memtables, levels and files, and the rates. For tests and the scale model.
   size_t scale_divisor = 1;
@@ -163,6 +171,14 @@ class Store {
   // Returns the bytes in memtables.
   uint64_t get_unflushed_size() const;
 
+  // Returns the bytes in table files.
+  uint64_t get_table_size() const;
+
+  // Returns what the next compaction of level 0 writes.
+  uint64_t estimate_compaction_size() const;
+
+  disk::Ledger& get_disk_ledger() const { return *disk_ledger_; }
+
   // Returns the table files in use. A compaction can remove or truncate one at any time.
   std::vector<Path> list_table_files() const;
 
@@ -193,9 +209,13 @@ class Store {
   class CompactionCounter;
   class Writer;
 
+  const std::shared_ptr<disk::Ledger> disk_ledger_;
+  const std::shared_ptr<CompactionReserver> compaction_reserver_;
   const std::shared_ptr<CompactionCounter> compaction_counter_;
   const std::function<bool(Lsn)> has_version_4_;
   const std::shared_ptr<ParityListener> parity_listener_;
+  std::shared_ptr<rocksdb::SstFileManager> file_manager_;
+  uint64_t base_level_size_ = 0;
   std::unique_ptr<rocksdb::DB> database_;
   std::unique_ptr<RepairedRanges> repaired_ranges_;
   std::atomic<bool> is_frozen_ = false;

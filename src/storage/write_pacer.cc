@@ -76,10 +76,13 @@ std::shared_ptr<rocksdb::RateLimiter> WritePacer::make_rate_limiter(int64_t min_
   return std::make_shared<SleepingRateLimiter>(min_rate);
 }
 
-WritePacer::WritePacer(rocksdb::DB& database) : WritePacer(database, database.GetOptions()) {}
+WritePacer::WritePacer(rocksdb::DB& database, const disk::Ledger* ledger)
+    : WritePacer(database, ledger, database.GetOptions()) {}
 
-WritePacer::WritePacer(rocksdb::DB& database, const rocksdb::Options& options)
+WritePacer::WritePacer(rocksdb::DB& database, const disk::Ledger* ledger,
+                       const rocksdb::Options& options)
     : database_(database),
+      ledger_(ledger),
       limiter_(options.rate_limiter),
       memtable_size_(options.write_buffer_size),
       base_level_size_(options.max_bytes_for_level_base),
@@ -113,7 +116,7 @@ uint64_t WritePacer::get_background_write_size() const { return limiter_->GetTot
 
 void WritePacer::check_backlog() {
   Backlog backlog = read_backlog(database_, memtable_size_, cycle_size_);
-  backlog.is_urgent = is_urgent_;
+  backlog.is_urgent = is_urgent_ || (ledger_ != nullptr && ledger_->is_space_awaited());
   const bool is_forced = injection::reach_point("store_full_pressure");
   const LockGuard guard(mutex_);
   const TimePoint now = get_monotonic_time();

@@ -4,6 +4,7 @@
 
 #include "common/clock.h"
 #include "common/mutex.h"
+#include "disk/ledger.h"
 #include "runtime/worker.h"
 #include "storage/backlog.h"
 #include "storage/bulk_throttle.h"
@@ -40,8 +41,9 @@ class WritePacer {
   static std::shared_ptr<rocksdb::RateLimiter> make_rate_limiter(
       int64_t min_rate = kMinBytesPerSecond);
 
-  // `database` must use a new limiter from make_rate_limiter, and outlive the pacer.
-  explicit WritePacer(rocksdb::DB& database);
+  // `database` must use a new limiter from make_rate_limiter, and outlive the pacer, as must
+  // `ledger`. The store counts as behind while anything waits for space there.
+  explicit WritePacer(rocksdb::DB& database, const disk::Ledger* ledger = nullptr);
 
   void record_write(size_t size);
 
@@ -58,12 +60,13 @@ class WritePacer {
   size_t get_excess_memtable_size() const { return excess_memtable_size_; }
 
  private:
-  WritePacer(rocksdb::DB& database, const rocksdb::Options& options);
+  WritePacer(rocksdb::DB& database, const disk::Ledger* ledger, const rocksdb::Options& options);
 
   [[noreturn]] void run_timer();
   void check_backlog();
 
   rocksdb::DB& database_;
+  const disk::Ledger* const ledger_;
   const std::shared_ptr<rocksdb::RateLimiter> limiter_;
   const size_t memtable_size_;
   const size_t base_level_size_;

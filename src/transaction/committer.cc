@@ -55,8 +55,8 @@ Lsn Committer::admit_and_append_commit() {
     return append_commit();
   }
   const WriteSet& write_set = write_state->get_write_set();
-  ReplayAdmission::Ticket ticket = context_.get_primary_state().admit_write(
-      write_set.get_memory_size(), write_set.get_write_count());
+  WriteTicket ticket = context_.get_primary_state().admit_write(write_set.get_memory_size(),
+                                                                write_set.get_write_count());
   const Lsn end_lsn = append_commit();
   ticket.report_append(end_lsn);
   return end_lsn;

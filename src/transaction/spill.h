@@ -51,6 +51,9 @@ class Spill {
   // Removes the appended locks from `begin_index` on. Returns false if there are none.
   bool remove_appended_locks(size_t begin_index);
 
+  // Returns the bytes of all writes, with their old rows, and including the cancelled ones.
+  uint64_t get_write_size() const { return file_.get_size(); }
+
   std::vector<LockMode> get_lock_modes(std::string_view key) const;
   bool may_have_key_updates(KeyUpdateKind kind) const {
     return kind == KeyUpdateKind::kRelocation ? has_key_updates_ : has_update_locks_;

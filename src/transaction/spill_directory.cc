@@ -43,11 +43,6 @@ void SpillDirectory::check_disk_space(uint64_t size) const {
   }
 }
 
-void SpillDirectory::check_commit_disk_space(uint64_t size) const {
-  check_disk_space(size);
-  options_.check_standby_disk_space(size);
-}
-
 File SpillDirectory::create_file() {
   absl::Cleanup count_rollback = [this] { --file_count_; };
   if (++file_count_ > get_max_spill_file_count()) {

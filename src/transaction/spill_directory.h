@@ -27,8 +27,9 @@ struct SpillOptions {
 
   // Returns how many more bytes of disk space large transactions may use. May block.
   std::function<uint64_t()> get_usable_disk_size = [] { return UINT64_MAX; };
-  // Throws 53100 if a standby lacks the space for a commit that has logged so many bytes.
-  std::function<void(uint64_t)> check_standby_disk_space = [](uint64_t) {};
+  // Throws 53100 if a standby lacks the space for a commit that has logged the first number of
+  // bytes, and expects the second.
+  std::function<void(uint64_t, uint64_t)> check_standby_disk_space = [](uint64_t, uint64_t) {};
 };
 
 // The temporary files of a node's transactions. A background thread removes them, because that can
@@ -50,8 +51,9 @@ class SpillDirectory {
 
   // Throws 53100 unless `size` more bytes are usable. Blocks the thread.
   void check_disk_space(uint64_t size) const;
-  // The same for every node, which each write a commit's `size` logged bytes once more.
-  void check_commit_disk_space(uint64_t size) const;
+  void check_standby_disk_space(uint64_t logged_size, uint64_t expected_size) const {
+    options_.check_standby_disk_space(logged_size, expected_size);
+  }
 
   uint64_t allocate_id() { return ++last_id_; }
 

@@ -39,13 +39,14 @@ void TermLog::mark_superseded(Lsn start_lsn) {
   term_end_lsn_ = std::min(term_end_lsn_.load(), start_lsn);
 }
 
-ReplayAdmission::Ticket TermLog::admit_write(size_t size, size_t key_count) {
+WriteTicket TermLog::admit_write(size_t size, size_t key_count) {
   if (size < kMinBulkWriteSize) [[likely]] {
     return {};
   }
   const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);
   store_.admit_bulk_write(size);
-  return replay_admission_.admit_write(ReplayAdmission::estimate_cost(size, key_count));
+  return {get_disk_ledger().reserve_bulk_wal(wal_.get_insert_watermark(), size),
+          replay_admission_.admit_write(ReplayAdmission::estimate_cost(size, key_count))};
 }
 
 }  // namespace walshift::transaction

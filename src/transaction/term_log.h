@@ -12,6 +12,17 @@ namespace walshift::transaction {
 // A smaller write set belongs to a short transaction, which admit_write never delays.
 inline constexpr size_t kMinBulkWriteSize = size_t{32} << 10;
 
+// What a write holds from its admission to its append.
+struct WriteTicket {
+  void report_append(Lsn end_lsn) {
+    replay_ticket.report_append(end_lsn);
+    wal_reservation = {};
+  }
+
+  disk::Reservation wal_reservation;
+  ReplayAdmission::Ticket replay_ticket;
+};
+
 // Appends the records of one term of a primary, and reports their outcome. Thread-safe.
 class TermLog {
  public:
@@ -20,6 +31,7 @@ class TermLog {
 
   Term get_term() const { return term_; }
   wal::Wal& get_wal() { return wal_; }
+  disk::Ledger& get_disk_ledger() { return store_.get_disk_ledger(); }
 
   // Returns the end LSN, or nullopt if the barrier or `condition` rejects it. Throws 40001 if the
   // term has ended.
@@ -38,8 +50,9 @@ class TermLog {
   void mark_superseded(Lsn start_lsn);
 
   // The one admission point. Delays a write of `size` bytes, if it is bulk work, so that neither
-  // the store nor replay delays other commits. Call it before the append. Throws on an interrupt.
-  ReplayAdmission::Ticket admit_write(size_t size, size_t key_count);
+  // the store, a disk nor replay delays other commits. Call it before the append. Throws on an
+  // interrupt.
+  WriteTicket admit_write(size_t size, size_t key_count);
 
  protected:
   // The records up to the watermark are published or, beyond the term's end, lost.

@@ -24,6 +24,10 @@ class RetentionHold {
   void advance_to(Lsn lsn);
   Lsn get_lsn() const { return lsn_; }
 
+  // Lets RetentionRegistry::revoke_holds end this hold. Reading its WAL can then throw 58P01.
+  void allow_revocation() { is_revocable_ = true; }
+  bool is_revoked() const { return is_revoked_; }
+
  private:
   friend class RetentionRegistry;
 
@@ -33,10 +37,12 @@ class RetentionHold {
   RetentionRegistry& registry_;
   const std::string holder_name_;
   std::atomic<Lsn> lsn_;
+  std::atomic<bool> is_revocable_ = false;
+  std::atomic<bool> is_revoked_ = false;
 };
 
 // Lists every holder of WAL. Acquisition is serialized with removal, so a hold that was granted
-// always has its WAL. Thread-safe.
+// has its WAL unless it is revoked. Thread-safe.
 class RetentionRegistry {
  public:
   explicit RetentionRegistry(Lsn oldest_lsn) : oldest_lsn_(oldest_lsn) {}
@@ -49,6 +55,9 @@ class RetentionRegistry {
 
   // Gives up the WAL before `lsn`. Returns false, with no effect, if a holder needs it.
   bool try_release_before(Lsn lsn);
+
+  // Ends the revocable holds that need WAL before `lsn`.
+  void revoke_holds(Lsn lsn);
 
   // The start of the oldest record that is still available.
   Lsn get_oldest_lsn() const;
@@ -64,7 +73,7 @@ class RetentionRegistry {
 
   mutable Mutex mutex_;
   Lsn oldest_lsn_ GUARDED_BY(mutex_);
-  std::vector<const RetentionHold*> holds_ GUARDED_BY(mutex_);
+  std::vector<RetentionHold*> holds_ GUARDED_BY(mutex_);
 };
 
 }  // namespace walshift::wal

@@ -144,6 +144,7 @@ class Wal {
   // While this is set, or the flusher is retrying a write that failed for lack of space, append
   // throws 53100 for transactions and sequence reservations.
   void set_space_exhausted(bool is_exhausted) { is_space_exhausted_ = is_exhausted; }
+  bool has_failed_write() const { return is_disk_full_; }  // For lack of space.
   bool is_out_of_space() const { return is_space_exhausted_ || is_disk_full_; }
 
   // Returns the records from `start_lsn` up to `limit_lsn` or the end of the log, flushed or not:

@@ -17,6 +17,7 @@ HUNG_DELAY_MS = 10**9
 # Writes more than one WAL segment.
 CREATE_FILLER = "CREATE TABLE filler AS SELECT repeat('x', 1000000) FROM generate_series(1, 20)"
 # A user namespace gives other users the privileges for the remaining namespaces.
+EMIT_FILLER = "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000))"
 UNSHARE = ["unshare", *(["--map-root-user"] if os.geteuid() else [])]
 
 
@@ -54,6 +55,12 @@ def poll_response(connection, timeout):
         return not connection.pgconn.is_busy()
 
     return poll_condition(has_response, timeout)
+
+
+def write_filler(node, size_mb):
+    with node.connect() as session:
+        for _ in range(size_mb):
+            session.execute(EMIT_FILLER)
 
 
 def restore_primary(node):

@@ -7,10 +7,10 @@ import psycopg2
 
 from harness.system import wait_until
 from tests.integration.node_support import flip_bit
-from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
-                                            get_slot_column, insert_items, open_stream)
-from tests.known_issues.support import (capture_abort, check_result, fill_disk, launch_node,
-                                        mark_open_bug, poll_condition, restart_on_small_disk)
+from tests.integration.slot_support import (CREATE_TABLE, create_slot, get_slot_column,
+                                            insert_items, open_stream)
+from tests.known_issues.support import (capture_abort, check_result, launch_node, mark_open_bug,
+                                        poll_condition)
 
 
 @mark_open_bug("short-outage-ends-stream", is_race=True)
@@ -41,14 +41,3 @@ def test_node_repairs_both_slot_files(start_cluster):
     launch_node(node)
     has_exited = capture_abort(node, 30)
     check_result((has_exited, "local_slot" in node.read_log()), (False, True), (True, True))
-
-
-@mark_open_bug("early-disk-full-error")
-def test_large_transaction_can_use_the_space_above_the_reserve(start_cluster):
-    [node] = start_cluster(1, {"transaction_spill_threshold": "1MB"}).nodes
-    directory = restart_on_small_disk(node, 400)  # The reserve is 40 MiB.
-    fill_disk(directory, 58)
-    wait_until(lambda: capture_sql_state(node, "CREATE TABLE notes (body text)") == SUCCESS)
-    sql_state = capture_sql_state(
-        node, "INSERT INTO notes SELECT repeat('x', 1000) FROM generate_series(1, 2000)")
-    check_result(sql_state, SUCCESS, known_failure="53100")

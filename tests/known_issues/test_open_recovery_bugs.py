@@ -1,23 +1,15 @@
 """Open bugs in the recovery from a fault."""
 
-import contextlib
 import errno
-import os
 import shutil
 import signal
-import subprocess
-import threading
 
-from relay_support import LinkProxy
-from test_degraded_operations import write_wal
 from test_slot_recovery import fill_segments, list_segments
 
 from harness.system import send_signal, wait_until
-from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, PEEK_CHANGES, SUCCESS,
-                                            capture_sql_state, create_slot)
-from tests.known_issues.support import (CREATE_FILLER, MIB, capture_abort, check_result, fill_disk,
-                                        launch_node, mark_open_bug, poll_condition,
-                                        restart_on_small_disk, try_remove_first_segment)
+from tests.integration.slot_support import CREATE_TABLE, PEEK_CHANGES, SUCCESS, capture_sql_state
+from tests.known_issues.support import (CREATE_FILLER, capture_abort, check_result, launch_node,
+                                        mark_open_bug, poll_condition, try_remove_first_segment)
 
 
 def capture_exit(node, timeout):
@@ -80,32 +72,6 @@ def test_node_reopens_after_a_reseed_at_the_limit_on_threads(start_cluster, prel
                or "installed the seed" in standby.read_log(), "the end of the download")
     faults.thread_errno, faults.sync_delay_ms = errno.EAGAIN, 0  # Trigger.
     assert not capture_exit(standby, 3)
-
-
-@mark_open_bug("slow-backup-fills-source-disk", is_race=True)
-def test_stopped_backup_releases_its_wal_on_a_full_disk(node, stack, tmp_path):
-    def try_write():
-        capture_sql_state(node, "CHECKPOINT")
-        return capture_sql_state(node, "INSERT INTO notes VALUES ('')") != "53100"
-
-    directory = restart_on_small_disk(node, 256)  # Writes need 6.4 MiB of free space.
-    create_slot(node, "orders")  # The backup includes the slot's WAL.
-    write_wal(node, 60)
-    is_resumed = threading.Event()
-    stack.callback(is_resumed.set)
-    proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
-    proxy.before_output = lambda: len(proxy.node_output) < 2 * MIB or is_resumed.wait()  # Trigger.
-    backup = stack.enter_context(subprocess.Popen(
-        [node.cluster.binary, "backup", "create", "--output-directory", tmp_path / "backup",
-         "--dsn", f"{node.dsn} port={proxy.address.partition(':')[2]}"],
-        env={**os.environ, "PGPASSWORD": node.password}))
-    stack.callback(backup.kill)
-    wait_until(lambda: len(proxy.node_output) >= 2 * MIB, "the backup's WAL")
-    node.execute(DROP_SLOT, ["orders"])
-    write_wal(node, 15)  # The backup fills the socket buffers meanwhile.
-    fill_disk(directory, 4)
-    poll_condition(lambda: not try_write(), 2)
-    assert poll_condition(try_write, 3)
 
 
 @mark_open_bug("successor-has-replay-backlog", is_race=True)

@@ -1,7 +1,6 @@
 """Open bugs of replication slots and decoding."""
 
 import contextlib
-import errno
 import select
 import time
 
@@ -15,12 +14,10 @@ from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, SUCCESS, ca
                                             create_slot, get_slot_column, insert_items, open_stream,
                                             peek_item_ids)
 from tests.integration.test_history_loss import restore_backup
-from tests.known_issues.support import (check_result, fill_disk, list_open_bugs, mark_open_bug,
-                                        poll_condition, poll_response, restart_on_small_disk,
-                                        try_remove_first_segment)
+from tests.known_issues.support import (check_result, list_open_bugs, mark_open_bug, poll_condition,
+                                        poll_response, try_remove_first_segment, write_filler)
 
 GET_CHANGES = "SELECT data FROM pg_logical_slot_get_changes('orders', NULL, NULL)"
-EMIT_FILLER = "SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1000000))"
 
 # Maps a bug to the statements that create and fill the slot "orders", and a query that reads it.
 UNREADABLE_SLOTS = {
@@ -34,12 +31,6 @@ UNREADABLE_SLOTS = {
 
 def is_slot_lost(node):
     return get_slot_column(node, "orders", "wal_status") == "lost"
-
-
-def write_filler(node, size_mb):
-    with node.connect() as session:
-        for _ in range(size_mb):
-            session.execute(EMIT_FILLER)
 
 
 @pytest.mark.parametrize("statements, query, known_failure", list_open_bugs(UNREADABLE_SLOTS))
@@ -93,32 +84,6 @@ def test_terminated_stream_ends_between_transactions(node):
                     select.select([cursor], [], [], 1)
                 time.sleep(0.001)
     assert payload.startswith("COMMIT")
-
-
-@mark_open_bug("local-slot-drop-on-full-disk", is_race=True)
-def test_local_slot_is_dropped_on_a_full_disk(node):
-    directory = restart_on_small_disk(node, 64)
-    create_slot(node, "orders", "local")
-    fill_disk(directory)  # Trigger.
-    try:
-        node.execute(DROP_SLOT, ["orders"])
-    except psycopg.Error as error:  # The driver omits the SQLSTATE of a fatal error.
-        assert "is unknown" not in str(error)
-        raise
-
-
-@mark_open_bug("quota-and-resource-limits")
-def test_exceeded_quota_invalidates_an_abandoned_slot(node, restart_with_faults, connect):
-    faults = restart_with_faults(node)
-    create_slot(node, "orders", "local")
-    write_filler(node, 40)
-    writer, observer = connect(node), connect(node)
-    with faults.fail_calls("write_errno", errno.EDQUOT, ".wal"):
-        writer.pgconn.send_query(EMIT_FILLER.encode())
-        wait_until(lambda: faults.failure_count, "a failed write")
-        time.sleep(1)  # The node checks its limits every 100 ms.
-    poll_response(writer, 60)
-    assert observer.execute("SELECT wal_status FROM pg_replication_slots").fetchone() == ("lost",)
 
 
 @mark_open_bug("position-from-lost-history-accepted")

@@ -55,6 +55,20 @@ nlohmann::json describe_slots(const ServerContext& server) {
   return entries;
 }
 
+nlohmann::json describe_disk(const disk::Decision& decision) {
+  nlohmann::json reserved_sizes;
+  for (const disk::Account& account : disk::list_accounts(decision)) {
+    reserved_sizes[std::string(account.name)] = account.reserved_size;
+  }
+  return {{"capacity_bytes", decision.space.capacity},
+          {"available_bytes", decision.space.available_size},
+          {"reserve_bytes", decision.space.get_reserve_size()},
+          {"usable_bytes", decision.usable_size},
+          {"table_bytes", decision.usage.table_size},
+          {"wal_bytes", decision.usage.flush_lsn - decision.usage.oldest_lsn},
+          {"reserved_bytes", reserved_sizes}};
+}
+
 nlohmann::json describe_problems(const node::Node& node) {
   auto entries = nlohmann::json::array();
   for (const Problem& problem : node.list_problems()) {
@@ -199,6 +213,7 @@ HttpResponse HttpServer::report_status(bool includes_slot_details) const {
       {"flush_lsn", format_lsn(node_.get_wal().get_flush_watermark().get_lsn())},
       {"flush_term", node_.get_wal().get_flush_position().term},
       {"applied_lsn", format_lsn(node_.get_database().get_applied_watermark().get_lsn())},
+      {"disk", describe_disk(node_.get_disk_ledger().get_decision())},
       {"slot_count", slot_count},
       {"slots", slot_names},
       {"is_warming", node_.get_cache_warmer().is_warming()},

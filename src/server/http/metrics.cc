@@ -11,7 +11,6 @@
 #include "consensus/fault_tolerance.h"
 #include "node/archiver.h"
 #include "node/cache_warmer.h"
-#include "node/disk_space.h"
 #include "node/integrity_scanner.h"
 #include "node/node.h"
 #include "node/slot_lag.h"
@@ -236,11 +235,11 @@ void collect_replication_metrics(const ServerContext& server, const SampleWriter
 }
 
 void collect_slot_metrics(const ServerContext& server, const Settings& settings,
-                          const node::DiskSpace& space, const SampleWriter& node_writer) {
+                          const disk::Decision& decision, const SampleWriter& node_writer) {
   node::Node& node = server.node;
   const Lsn applied_lsn = node.get_database().get_applied_watermark().get_lsn();
   const int64_t max_keep_size = settings.get_number(Setting::kMaxSlotWalKeepSize);
-  const auto usable_size = static_cast<int64_t>(space.available_size - space.reserve_size);
+  const auto usable_size = static_cast<int64_t>(decision.usable_size - decision.shortage_size);
   node_writer.add_gauge(
       "walshift_idle_slot_timeout_seconds",
       Seconds(settings.get_duration(Setting::kIdleReplicationSlotTimeout)).count(),
@@ -316,7 +315,7 @@ void collect_problem_metrics(const node::Node& node, const SampleWriter& writer)
   }
 }
 
-void collect_resource_metrics(const node::DiskSpace& space, const SampleWriter& writer) {
+void collect_resource_metrics(const SampleWriter& writer) {
   int64_t virtual_page_count = 0;
   int64_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
@@ -333,10 +332,26 @@ void collect_resource_metrics(const node::DiskSpace& space, const SampleWriter& 
   writer.add_gauge(
       "walshift_work_memory_bytes", get_reserved_work_memory(),
       "Memory of write sets, locks, sorts and consumers; limited to half of the budget.");
-  writer.add_gauge("walshift_disk_available_bytes", space.available_size,
+}
+
+void collect_disk_metrics(node::Node& node, const disk::Decision& decision,
+                          const SampleWriter& writer) {
+  writer.add_gauge("walshift_disk_available_bytes", decision.space.available_size,
                    "Available space on the file system of data_directory.");
-  writer.add_gauge("walshift_disk_reserve_bytes", space.reserve_size,
+  writer.add_gauge("walshift_disk_reserve_bytes", decision.space.get_reserve_size(),
                    "Available space below which the node invalidates slots.");
+  writer.add_gauge("walshift_disk_usable_bytes", decision.usable_size,
+                   "Space that large transactions, spills and seeds can still take.");
+  for (const disk::Account& account : disk::list_accounts(decision)) {
+    const SampleWriter use_writer = writer.extend_labels({{"use", std::string(account.name)}});
+    use_writer.add_gauge("walshift_disk_reserved_bytes", account.reserved_size,
+                         "Space that is promised to a writer and not yet written.");
+  }
+  writer.add_gauge("walshift_disk_table_bytes", decision.usage.table_size,
+                   "Size of the table files.");
+  writer.add_counter("walshift_disk_wait_seconds_total",
+                     Seconds(node.get_disk_ledger().get_wait_duration()).count(),
+                     "Time for which bulk writes or the WAL stream have waited for disk space.");
 }
 
 void collect_certificate_metrics(const runtime::TlsContext* tls, std::string usage,
@@ -352,7 +367,7 @@ void collect_certificate_metrics(const runtime::TlsContext* tls, std::string usa
 
 std::string format_metrics(const ServerContext& server, const runtime::TlsContext* member_tls) {
   const std::shared_ptr<const SettingSnapshot> settings = server.settings.get_snapshot();
-  const node::DiskSpace space = node::get_disk_space(server.configuration.data_directory);
+  const disk::Decision decision = server.node.get_disk_ledger().update_decision();
   Families families;
   const SampleWriter writer(
       families, {{"cluster_name", server.configuration.cluster_name},
@@ -367,10 +382,11 @@ std::string format_metrics(const ServerContext& server, const runtime::TlsContex
   collect_wal_metrics(server.node, writer);
   collect_durability_metrics(server.node, writer);
   collect_replication_metrics(server, writer);
-  collect_slot_metrics(server, settings->values, space, writer);
+  collect_slot_metrics(server, settings->values, decision, writer);
   collect_lock_metrics(server.node, writer);
   collect_problem_metrics(server.node, writer);
-  collect_resource_metrics(space, writer);
+  collect_resource_metrics(writer);
+  collect_disk_metrics(server.node, decision, writer);
   collect_certificate_metrics(settings->tls ? &*settings->tls : nullptr, "client", writer);
   collect_certificate_metrics(member_tls, "member", writer);
 

@@ -21,6 +21,10 @@ class ChunkWriter {
   void append_chunks(const Spill& spill) {
     const size_t max_size =
         std::min(kMaxChunkSize, state_.get_spill_directory().get_threshold_size());
+    // A refused commit should log nothing for the slots to retain. Lean entries omit old rows, and
+    // can be far smaller than their spill.
+    expected_size_ = is_rich_ ? spill.get_write_size() : 0;
+    state_.get_spill_directory().check_standby_disk_space(0, expected_size_);
     Spill::Reader reader(spill);
     for (const Write* write = reader.read_next_write(); write != nullptr;) {
       std::string payload = wal::start_chunked_payload(begin_lsn_);
@@ -54,14 +58,10 @@ class ChunkWriter {
       unapplied_lsns_.pop_front();
     }
     // A chunk of many small entries costs as much as a full one.
-    ReplayAdmission::Ticket ticket =
-        state_.admit_write(std::max(payload.size(), kMaxChunkSize), entry_count);
-    // The drain writes the staged mutations once more, when it is too late to abort.
+    WriteTicket ticket = state_.admit_write(std::max(payload.size(), kMaxChunkSize), entry_count);
     appended_size_ += payload.size();
     if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {
-      runtime::run_blocking(
-          [&] { state_.get_spill_directory().check_commit_disk_space(appended_size_); });
-      checked_size_ = appended_size_;
+      reserve_disk_space();
     }
     const Lsn end_lsn = *state_.append_record(wal::RecordType::kChunk, payload);
     ticket.report_append(end_lsn);
@@ -74,6 +74,17 @@ class ChunkWriter {
     runtime::check_interrupts();
   }
 
+  // The drain writes the staged mutations once more, when it is too late to abort.
+  void reserve_disk_space() {
+    runtime::run_blocking([&] {
+      state_.get_spill_directory().check_standby_disk_space(appended_size_, expected_size_);
+      drain_reservation_ = {};
+      drain_reservation_ =
+          state_.get_disk_ledger().reserve_space(disk::Use::kTransaction, appended_size_);
+    });
+    checked_size_ = appended_size_;
+  }
+
   PrimaryState& state_;
   const Lsn begin_lsn_;
   const bool is_rich_;
@@ -82,6 +93,8 @@ class ChunkWriter {
   size_t adjacent_chunk_count_ = 0;  // Since the last record of anyone else.
   uint64_t appended_size_ = 0;
   uint64_t checked_size_ = 0;
+  uint64_t expected_size_ = 0;
+  disk::Reservation drain_reservation_;
 };
 
 }  // namespace

@@ -35,11 +35,11 @@ TEST(DiskSpaceTest, TightestQuotaLimitsTheSpace) {
 
   quotas[USRQUOTA] = {.dqb_bhardlimit = 2000, .dqb_curspace = 500 << 10};
   EXPECT_EQ(get_disk_space(directory).available_size, 1500 << 10);
-  EXPECT_EQ(get_disk_space(directory).reserve_size, 200 << 10);
+  EXPECT_EQ(get_disk_space(directory).get_reserve_size(), 200 << 10);
 
   quotas[GRPQUOTA] = {.dqb_bhardlimit = 3000, .dqb_bsoftlimit = 1000, .dqb_curspace = 1001 << 10};
   EXPECT_EQ(get_disk_space(directory).available_size, 0);
-  EXPECT_EQ(get_disk_space(directory).reserve_size, 100 << 10);
+  EXPECT_EQ(get_disk_space(directory).get_reserve_size(), 100 << 10);
 }
 
 }  // namespace

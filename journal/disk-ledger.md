@@ -1,0 +1,47 @@
+# One ledger for disk space
+
+## Problem
+
+Eight sessions that loaded 14 GB into four disks of 24 GB got 53100, and one standby began a reseed that could not
+fit. Thresholds in the disk monitor, the slot service, the checkpointer, the receiver and the spill directory each
+compared the free space with a fraction of the reserve. None knew what the others had yet to write, and three writers
+were not limited at all: compactions, bulk commits that do not spill, and a standby without a backlog.
+
+## Design
+
+`disk::Policy` turns one measurement and the open reservations into every limit. It replaces the two backlog limits
+with their 10 s timeouts, the margin of 1.5 reserves, the slot service's own arithmetic and `DiskSpace`'s methods.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When does waiting end? | A timeout. It is too short for a slow checkpoint, and a useless stall if nothing can be freed. | WAL waits only while space is returning |
+| How does a compaction reserve? | `SstFileManager`'s limit. Exceeding it with a flush makes the store read-only. | A listener that blocks the job before its first output |
+| What if a compaction never fits? | Aborting it at a floor. Level 0 would grow until commits hang without an error. | It runs alone |
+| Where is credit enforced? | In frames of the WAL stream, which would need a reader beside each sender | The receiver holds each batch before its append. The primary learns the credit from acknowledgments. A long pause still ends the connection. |
+| Whose credit holds bulk writes? | Every standby's. One full disk would stop all loads. | The best commit quorum's, and the lag of a standby that would otherwise reseed |
+
+Only the chosen options were built. Short transactions touch no ledger on the primary. A standby reads one atomic per
+batch.
+
+Memtables are now at most 1/192 of the disk. With 128 MiB on a disk of 2.4 GB, one compaction of level 0 rewrote the
+whole store, which no reservation can make fit at 80%.
+
+## What the simulation found
+
+`tests/unit/disk/simulated_node.cc` runs a load against the policy with random sizes, rates, hung checkpoints, slots, a
+follower and seeds. The first policy failed 226 of 1,000 seeds, although the six expected-failure tests already passed.
+
+| Wrong guess | Correction |
+|---|---|
+| Unapplied WAL needs at most one reserve, because checkpoints keep removing it | Not if one hangs. All of it counts. Disks under 640 MiB exempt up to 64 MiB, because they must hold a few segments. |
+| A follower can yield together with the slots | An abandoned slot then cost a reseed. Followers yield half a reserve later. |
+| If no space is returning, any amount of WAL may pass | 64 writers passed at once. It is now one segment per measurement. |
+| Commits need not leave room for compactions | They do, but wait only for checkpoints |
+| A seed may take all that is free | Not what replay and compactions have yet to write |
+
+One of 50,000 seeds still fails (4462): a slot that advances is invalidated while a seed, a hung checkpoint and
+compactions hold the disk. CI runs 1,000. Each of seven planted misuses of the policy fails 35 to 448 of those.
+
+The integration test of retained values found what the model lacked. A compaction of 93 MB ran into a disk with 70 MB
+beside 152 MB of an abandoned slot's WAL. After that error RocksDB starts no compaction whose inputs exceed the free
+space, so the standby never caught up. Slots now yield to a compaction if that makes it fit.
