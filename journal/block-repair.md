@@ -37,6 +37,13 @@ path. It is not synced: a torn one fails its checksums, and the scan replaces it
 - **The lowest frozen node can always be served,** since a source needs an LSN at least as high. So repairs do not wait
   for each other in a cycle.
 
+On a standby with 3 GB of rows, at a load average over 100, one run each:
+
+| Damage | Rows copied | From the detection to the shutdown | Until it listens again |
+|---|---|---|---|
+| 8 MiB of zeros in a file of 135 MB | 8.3 MB | 0.33 s | 1.5 s more, 1.2 s of it to close |
+| A file of 135 MB deleted | 133 MB | 0.25 s | 2.8 s more, 2.2 s of it to close |
+
 ## What the randomized tests found
 
 - RocksDB parses the properties block before it verifies the checksum, and "properties unsorted" names no file. The

@@ -4,6 +4,7 @@
 #include "common/corruption.h"
 #include "common/log.h"
 #include "node/archiver.h"
+#include "node/backup_label.h"
 #include "node/cache_warmer.h"
 #include "node/disk_space.h"
 #include "node/initialization_marker.h"
@@ -13,6 +14,7 @@
 #include "node/standby_credit.h"
 #include "node/successor_lag.h"
 #include "replication/problems.h"
+#include "replication/reseed.h"
 #include "replication/vote_file.h"
 #include "runtime/background_job.h"
 #include "storage/read_timer.h"
@@ -22,6 +24,9 @@
 
 namespace walshift::node {
 namespace {
+
+// It lasts only until the node reopens, because the peers may be unhealthy at a later start.
+std::atomic<bool> is_store_discarded = false;
 
 // With fewer than three members, the others cannot elect a primary to recover from.
 bool can_recover_from_peers(const NodeOptions& options) {
@@ -448,11 +453,53 @@ Lsn Node::find_seed_start(Lsn corrupt_lsn) {
 
 void Node::verify_seed_file(const Path& path) { storage::verify_store_file(path); }
 
+// A parity file's fingerprint needs its table file, which may not be there.
+std::optional<uint64_t> Node::compute_fingerprint(const Path& directory,
+                                                  const Path& relative_path) const {
+  return relative_path.extension() == ".sst" ? compute_file_fingerprint(directory, relative_path)
+                                             : std::nullopt;
+}
+
+bool Node::prepare_seed_space(uint64_t size, bool can_discard) {
+  // Unlike other work, a seed may use the reserve, except the part that the WAL needs.
+  const auto measure_usable_size = [this] {
+    const disk::Space space = get_disk_space(options_.directory);
+    return subtract_saturating(space.available_size, space.get_reserve_size() / 4);
+  };
+  if (size > measure_usable_size() && can_discard) {
+    remove_quarantined_stores(options_.directory);
+  }
+  const uint64_t usable_size = measure_usable_size();
+  if (size <= usable_size) {
+    return true;
+  }
+  uint64_t store_size = 0;
+  for (const auto& [path, file_size] : replication::list_file_sizes(store_->get_directory())) {
+    store_size += file_size;
+  }
+  if (size > usable_size + store_size || !can_recover_from_peers(options_)) {
+    throw Error(
+        sql_state::kDiskFull,
+        "a seed needs {} bytes, but the disk of \"{}\" has {} usable bytes and a row store of {}",
+        size, options_.directory.native(), usable_size, store_size);
+  }
+  return false;
+}
+
+void Node::discard_store() {
+  is_store_discarded = true;
+  options_.on_reopen_required();
+}
+
 void Node::send_key_range(replication::Channel& channel) {
   node::send_key_range(channel, database_);
 }
 
 std::unique_ptr<Node> open_node(const NodeOptions& options) {
+  if (is_store_discarded.exchange(false)) {
+    quarantine_data(options.directory);
+    remove_quarantined_stores(options.directory);
+  }
   try {
     clear_checksum_failure();
     return std::make_unique<Node>(options);

@@ -146,6 +146,10 @@ class Node final : private replication::Listener {
   void export_seed(const Path& output_directory, NodeId recipient_id) override;
   Lsn find_seed_start(Lsn corrupt_lsn) override;
   void verify_seed_file(const Path& path) override;
+  std::optional<uint64_t> compute_fingerprint(const Path& directory,
+                                              const Path& relative_path) const override;
+  bool prepare_seed_space(uint64_t size, bool can_discard) override;
+  void discard_store() override;
   void send_key_range(replication::Channel& channel) override;
 
   const NodeOptions options_;
@@ -185,7 +189,7 @@ Lsn verify_recovery_state(wal::Wal& wal, const storage::Store& store, Lsn redo_l
 void check_recovery_files(const Path& directory);
 
 // Constructs a Node. If its files are corrupt (XX001) and it has enough peers to recover from, it
-// quarantines them and starts empty.
+// quarantines them and starts empty. So it does after a Node has found no space for its seed.
 std::unique_ptr<Node> open_node(const NodeOptions& options);
 
 }  // namespace walshift::node

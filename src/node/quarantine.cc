@@ -101,8 +101,16 @@ void quarantine_data(const Path& directory) {
       sync_directory(directory);
     }
   }
-  log_warning("moved the corrupt files to \"{}\"; recovering from the other members",
+  log_warning("moved the node's files to \"{}\"; recovering from the other members",
               quarantine.native());
+}
+
+void remove_quarantined_stores(const Path& directory) {
+  for (const Path& quarantine : list_quarantines(directory)) {
+    if (fs::remove_all(get_store_directory(quarantine)) > 0) {
+      log_warning("removed the row store in \"{}\" to free space for a seed", quarantine.native());
+    }
+  }
 }
 
 void quarantine_wal(const Path& directory, Lsn start_lsn) {

@@ -11,6 +11,9 @@ namespace walshift::node {
 // open.
 void quarantine_data(const Path& directory);
 
+// Deletes the row store of each quarantine. Its WAL stays.
+void remove_quarantined_stores(const Path& directory);
+
 // Copies the term history, and the segments that have WAL from `start_lsn` on, to a quarantine.
 void quarantine_wal(const Path& directory, Lsn start_lsn);
 

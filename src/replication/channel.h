@@ -10,7 +10,14 @@
 namespace walshift::replication {
 
 // A kIdentity channel ends after the handshake.
-enum class ChannelPurpose : uint8_t { kControl, kWalStream, kSeed, kIdentity, kKeyRange };
+enum class ChannelPurpose : uint8_t {
+  kControl,
+  kWalStream,
+  kSeed,
+  kIdentity,
+  kKeyRange,
+  kSeedFiles
+};
 
 // Appends to `output` a frame with `payload`.
 void append_frame(std::string& output, std::string_view payload);

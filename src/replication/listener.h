@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "common/file.h"
 #include "consensus/replay_progress.h"
 #include "replication/status.h"
@@ -38,6 +40,21 @@ class Listener {
 
   // Throws if an exported file is corrupt. Runs like export_seed, just before the file is sent.
   virtual void verify_seed_file(const Path& path) = 0;
+
+  // Returns a number that identifies the contents of a seed's file, from its last bytes, or nullopt
+  // if the file has no such bytes. Runs like export_seed, on the source and on the recipient.
+  virtual std::optional<uint64_t> compute_fingerprint(const Path& /*directory*/,
+                                                      const Path& /*relative_path*/) const {
+    return std::nullopt;
+  }
+
+  // Returns false if `size` bytes of a seed fit on the disk only after discard_store, and throws
+  // 53100 if they do not fit at all. `can_discard` tells that healthy peers have the data. Runs
+  // like export_seed.
+  virtual bool prepare_seed_space(uint64_t /*size*/, bool /*can_discard*/) { return true; }
+
+  // Like on_reopen_required, but the node reopens as an empty one.
+  virtual void discard_store() {}
 
   // Serves a kKeyRange channel. Runs in a coroutine, and may wait and throw.
   virtual void send_key_range(Channel& /*channel*/) {}

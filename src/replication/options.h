@@ -33,7 +33,7 @@ struct Options {
   Duration heartbeat_interval = 100ms;
   Duration election_timeout = 1200ms;
   uint64_t max_peer_wal_keep_size = UINT64_MAX;  // Until Replicator::set_peer_wal_keep_size.
-  uint64_t max_seed_rate = uint64_t{1} << 30;    // Bytes per second to a member that reseeds.
+  uint64_t max_seed_rate = uint64_t{2} << 30;    // Bytes per second to a member that reseeds.
   disk::Ledger* disk_ledger = nullptr;           // If null, nothing waits for disk space.
 
   // Returns the oldest version that a peer may speak. The Replicator sets it.

@@ -6,13 +6,31 @@
 #include "common/log.h"
 #include "disk/ledger.h"
 #include "replication/failure_log.h"
-#include "replication/reseed.h"
+#include "replication/parallel_seed.h"
 
 namespace walshift::replication {
 namespace {
 
 // Only another attempt with the same source can reuse a partial download.
 constexpr int kSeedAttemptsPerSource = 3;
+constexpr uint64_t kExpectedBytesPerMicrosecond = 500;
+
+// Returns the bytes of the unfinished download, if it is from `source_id`.
+uint64_t measure_download(const Path& directory, NodeId source_id) {
+  uint64_t total_size = 0;
+  try {
+    if (load_seed_source(directory) == source_id) {
+      run_file_operation([&] {
+        for (const auto& [path, size] : list_file_sizes(get_partial_seed_directory(directory))) {
+          total_size += size;
+        }
+      });
+    }
+  } catch (const Error&) {
+    return 0;
+  }
+  return total_size;
+}
 
 }  // namespace
 
@@ -152,34 +170,93 @@ void Receiver::accept_seed(const wal::Wal& seed_wal) {
   consensus_.stop_candidacy();
 }
 
+// A node without its store cannot vote, so the peers must commit without it.
+void Receiver::prepare_seed_space(uint64_t size, bool is_source_intact) {
+  const auto are_peers_healthy = [&] {
+    return is_source_intact && consensus_.get_primary_id() != kNoNode && !consensus_.is_primary() &&
+           !consensus_.get_conflict() && consensus_.can_peers_commit();
+  };
+  bool does_fit = false;
+  run_file_operation([&, can_discard = are_peers_healthy()] {
+    does_fit = listener_.prepare_seed_space(size, can_discard);
+  });
+  if (does_fit) {
+    return;
+  }
+  if (are_peers_healthy()) {
+    consensus_.stop_candidacy();
+    is_discarding_store_ = true;
+    listener_.discard_store();
+  }
+  throw Error(sql_state::kDiskFull, "a seed of {} bytes does not fit beside the row store, {}",
+              size,
+              is_discarding_store_ ? "which this node discards"
+                                   : "which this node keeps until its peers are healthy");
+}
+
+void Receiver::download_seed(NodeId source_id) {
+  if (has_checksum_failure()) {
+    mark_seed_as_repair(options_.directory);
+  }
+  // Only this thread may read options_.
+  const auto connect = [this, source_id, options = options_](ChannelPurpose purpose) {
+    return Channel::connect(loop_, options, incarnation_, source_id, purpose);
+  };
+  Channel channel = connect(ChannelPurpose::kSeed);
+  const SeedRecipient recipient{[&] { return connect(ChannelPurpose::kSeedFiles); },
+                                [&](uint64_t size, bool is_source_intact) {
+                                  prepare_seed_space(size, is_source_intact);
+                                  save_seed_source(options_.directory, source_id);
+                                }};
+  const ReceivedSeed seed =
+      receive_seed(make_recipient_transport(channel, recipient, listener_), options_.directory,
+                   std::bind_front(&Receiver::accept_seed, this));
+  log_info("received a seed up to {} ({} bytes reused)", format_lsn(seed.end_lsn),
+           seed.reused_size);
+  listener_.on_reopen_required();
+}
+
+// Waits for a source that fails for about as long as another would need for the same progress.
+bool Receiver::try_reseed_from(const Member& source) {
+  FailureLog failure_log;
+  uint64_t max_size = 0;
+  TimePoint deadline;
+  for (int attempt = 0; attempt < kSeedAttemptsPerSource || get_monotonic_time() < deadline;
+       ++attempt) {
+    Duration retry_interval = options_.election_timeout / 4;
+    try {
+      download_seed(source.id);
+      return true;
+    } catch (const Error& error) {
+      failure_log.report_failure("reseeding", error);
+      // Each attempt makes the source flush its row store.
+      retry_interval *= error.get_state() == sql_state::kDiskFull ? 4 : 1;
+    }
+    if (is_discarding_store_) {
+      return true;
+    }
+    if (const uint64_t size = measure_download(options_.directory, source.id); size > max_size) {
+      max_size = size;
+      deadline = make_deadline(std::chrono::microseconds(size / kExpectedBytesPerMicrosecond));
+    }
+    runtime::sleep_for(retry_interval);
+  }
+  return false;
+}
+
 void Receiver::run_reseed() {
+  const NodeId previous_source_id = load_seed_source(options_.directory);
   std::vector<Member> sources = options_.members;
   std::erase_if(sources, [&](const Member& member) { return member.id == options_.node_id; });
   // The primary comes last, to keep the load off it.
   std::ranges::sort(sources, {}, [&](const Member& member) {
-    return std::pair(member.id == primary_id_, member.id);
+    return std::tuple(member.id != previous_source_id, member.id == primary_id_, member.id);
   });
   for (const Member& source : sources) {
-    FailureLog failure_log;
     const Lsn end_lsn = wal_.get_insert_position().lsn;
     log_info("the local WAL ends at {}; reseeding from {}", format_lsn(end_lsn), source.name);
-    for (int attempt = 0; attempt < kSeedAttemptsPerSource; ++attempt) {
-      try {
-        if (has_checksum_failure()) {
-          mark_seed_as_repair(options_.directory);
-        }
-        Channel channel =
-            Channel::connect(loop_, options_, incarnation_, source.id, ChannelPurpose::kSeed);
-        const ReceivedSeed seed = receive_seed(make_seed_transport(channel), options_.directory,
-                                               std::bind_front(&Receiver::accept_seed, this));
-        log_info("received a seed up to {} ({} bytes reused)", format_lsn(seed.end_lsn),
-                 seed.reused_size);
-        listener_.on_reopen_required();
-        return;
-      } catch (const Error& error) {
-        failure_log.report_failure("reseeding", error);
-      }
-      runtime::sleep_for(options_.election_timeout / 4);
+    if (try_reseed_from(source)) {
+      return;
     }
   }
   is_reseeding_ = false;

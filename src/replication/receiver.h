@@ -32,6 +32,9 @@ class Receiver {
   void wait_for_credit(Lsn start_lsn, size_t size) const;
   void receive_from_other_members();
   void accept_seed(const wal::Wal& seed_wal);
+  void prepare_seed_space(uint64_t size, bool is_source_intact);
+  void download_seed(NodeId source_id);
+  bool try_reseed_from(const Member& source);
   void run_reseed();
 
   runtime::EventLoop& loop_;
@@ -46,6 +49,7 @@ class Receiver {
   StreamProgress progress_;
   bool is_reseed_requested_ = false;
   bool is_reseeding_ = false;
+  bool is_discarding_store_ = false;
   // The sources are tried only once, so a restart ends a repair for which none is intact.
   bool should_resume_repair_;
   bool may_have_partial_seed_ = true;

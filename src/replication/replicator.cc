@@ -13,6 +13,7 @@
 #include "replication/commit_file.h"
 #include "replication/cpu_monitor.h"
 #include "replication/failure_log.h"
+#include "replication/parallel_seed.h"
 #include "replication/peer_network.h"
 #include "replication/problems.h"
 #include "replication/receiver.h"
@@ -297,10 +298,12 @@ class Replicator::Implementation final : private consensus::Environment {
                                  options_.election_timeout, sent_streams_[channel->get_peer_id()]);
         case ChannelPurpose::kKeyRange:
           return listener_.send_key_range(*channel);
+        case ChannelPurpose::kSeedFiles:
+          return send_seed_files(*channel, initial_options_, listener_);
         case ChannelPurpose::kSeed:
           runtime::pause_at_injection_point("seed_before_sending");
           check_caught_up();
-          return send_seed(make_seed_transport(*channel), channel->get_peer_id(), options_, wal_,
+          return send_seed(make_source_transport(*channel), channel->get_peer_id(), options_, wal_,
                            commit_watermark_, listener_,
                            consensus_.is_primary() ? &seed_state_ : nullptr);
       }

@@ -7,6 +7,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
+#include <fstream>
 
 #include "common/check.h"
 #include "common/checksum.h"
@@ -24,6 +25,7 @@ constexpr std::string_view kExportDirectory = "seed.export";
 constexpr std::string_view kPartialSeedDirectory = "seed.partial";
 constexpr std::string_view kCompleteSeedDirectory = "seed";
 constexpr std::string_view kRepairMarkerName = "seed.repair";
+constexpr std::string_view kSourceFileName = "seed.source";
 constexpr size_t kChunkSize = size_t{1} << 20;
 // Covers a flush of the source's row store and a sync of the recipient's largest file.
 constexpr Duration kIdleTimeout = 60s;
@@ -61,15 +63,6 @@ Manifest decode_manifest(std::string_view bytes) {
   return manifest;
 }
 
-// Runs `function` on the I/O pool, and reports a std::filesystem failure as 58030.
-void run_file_operation(const std::function<void()>& function) {
-  try {
-    run_blocking(function);
-  } catch (const fs::filesystem_error& error) {
-    throw Error(sql_state::kIoError, "{}", error.what());
-  }
-}
-
 // Returns the checksum of the chunk.
 uint64_t read_chunk(const File& file, uint64_t offset, std::string& chunk) {
   runtime::check_interrupts();
@@ -82,6 +75,15 @@ uint64_t read_chunk(const File& file, uint64_t offset, std::string& chunk) {
   return checksum;
 }
 
+void write_throttled(const std::function<void(std::string_view)>& write_frame,
+                     std::string_view bytes, uint64_t rate) {
+  const TimePoint next_send_time =
+      make_deadline(std::chrono::microseconds(bytes.size() * 1'000'000 / rate));
+  write_frame(bytes);
+  runtime::Task::get_current().yield();
+  runtime::sleep_for(next_send_time - get_monotonic_time());
+}
+
 class SeedSender {
  public:
   SeedSender(const SeedTransport& transport, const Options& options, const wal::Wal& wal)
@@ -91,15 +93,9 @@ class SeedSender {
         retained_start_lsn_(wal.get_insert_watermark().get_lsn()) {}
 
   void send_file(const Path& path, uint64_t size) {
-    const File file(path, File::Mode::kRead);
-    ByteReader checksums(transport_.read_frame(), sql_state::kProtocolViolation);
-    std::string chunk;
-    for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
-      const uint64_t checksum = read_chunk(file, offset, chunk);
-      const bool is_present =
-          !checksums.is_at_end() && checksums.read_fixed<uint64_t>() == checksum;
-      send_throttled(is_present ? std::string_view() : chunk);
-    }
+    SeedTransport transport = transport_;
+    transport.write_frame = [this](std::string_view chunk) { write_checked_frame(chunk); };
+    send_seed_file(transport, path, size, options_.max_seed_rate);
   }
 
   void send_wal(wal::RetentionHold& hold, const runtime::Watermark& end_watermark) {
@@ -123,7 +119,6 @@ class SeedSender {
     send_throttled({});
   }
 
- private:
   // Caps the retention hold: the WAL written during the transfer may use half of the free space.
   void check_disk_space() const {
     const uint64_t available_size = fs::space(options_.directory).available;
@@ -134,13 +129,15 @@ class SeedSender {
     }
   }
 
-  void send_throttled(std::string_view bytes) {
-    const TimePoint next_send_time =
-        make_deadline(std::chrono::microseconds(bytes.size() * 1'000'000 / options_.max_seed_rate));
+ private:
+  void write_checked_frame(std::string_view bytes) const {
     run_file_operation([this] { check_disk_space(); });
     transport_.write_frame(bytes);
-    runtime::Task::get_current().yield();
-    runtime::sleep_for(next_send_time - get_monotonic_time());
+  }
+
+  void send_throttled(std::string_view bytes) const {
+    write_throttled([this](std::string_view frame) { write_checked_frame(frame); }, bytes,
+                    options_.max_seed_rate);
   }
 
   const SeedTransport& transport_;
@@ -149,43 +146,24 @@ class SeedSender {
   Lsn retained_start_lsn_;  // Of the unsent WAL that was written during the transfer.
 };
 
-// Returns the number of bytes that were already present.
-uint64_t receive_file(const SeedTransport& transport, const Path& path, uint64_t size) {
-  std::optional<File> file;
-  run_file_operation([&] {
-    fs::create_directories(path.parent_path());
-    file.emplace(path, File::Mode::kReadWrite);
-    if (const uint64_t existing_size = file->get_size(); existing_size > 0) {
-      file->truncate(std::min(size, existing_size));
-      file->sync_and_evict();
+void send_files(SeedSender& sender, const Path& output_directory, const Manifest& manifest,
+                Listener& listener) {
+  // The next file is verified, and so read into the page cache, while the current one is sent.
+  std::optional<runtime::BackgroundJob> verification;
+  const auto start_verification = [&](auto file) {
+    if (file != manifest.file_sizes.end()) {
+      verification.emplace(
+          [&, file] { listener.verify_seed_file(output_directory / file->first); });
     }
-  });
-  std::string checksums;
-  std::string existing_chunk;
-  for (uint64_t offset = 0; offset < file->get_size(); offset += kChunkSize) {
-    ByteWriter(checksums).write_fixed(read_chunk(*file, offset, existing_chunk));
+  };
+  start_verification(manifest.file_sizes.begin());
+  for (auto file = manifest.file_sizes.begin(); file != manifest.file_sizes.end(); ++file) {
+    const Path path = output_directory / file->first;
+    verification->finish();
+    start_verification(std::next(file));
+    sender.send_file(path, file->second);
+    run_file_operation([&] { fs::remove(path); });
   }
-  transport.write_frame(checksums);
-  uint64_t received_size = 0;
-  for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
-    runtime::check_interrupts();
-    const std::string_view chunk = transport.read_frame();
-    if (!chunk.empty() && chunk.size() != std::min<uint64_t>(kChunkSize, size - offset)) {
-      throw Error(sql_state::kProtocolViolation,
-                  "seed file \"{}\" of {} bytes has a chunk of {} bytes at offset {}",
-                  path.native(), size, chunk.size(), offset);
-    }
-    run_blocking([&] {
-      file->write_at(offset, chunk);
-      file->start_writeback(offset, kChunkSize);
-    });
-    received_size += chunk.size();
-  }
-  run_blocking([&] {
-    file->sync();
-    sync_directory(path.parent_path());
-  });
-  return size - received_size;
 }
 
 // Returns the end of the received WAL.
@@ -216,6 +194,69 @@ Lsn receive_wal(const SeedTransport& transport, const Path& wal_directory, const
 }
 
 }  // namespace
+
+void run_file_operation(const std::function<void()>& function) {
+  try {
+    run_blocking(function);
+  } catch (const fs::filesystem_error& error) {
+    throw Error(sql_state::kIoError, "{}", error.what());
+  }
+}
+
+void send_seed_file(const SeedTransport& transport, const Path& path, uint64_t size,
+                    uint64_t rate) {
+  const File file(path, File::Mode::kRead);
+  ByteReader checksums(transport.read_frame(), sql_state::kProtocolViolation);
+  std::string chunk;
+  for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
+    const uint64_t checksum = read_chunk(file, offset, chunk);
+    const bool is_present = !checksums.is_at_end() && checksums.read_fixed<uint64_t>() == checksum;
+    write_throttled(transport.write_frame, is_present ? std::string_view() : chunk, rate);
+  }
+}
+
+uint64_t receive_seed_file(const SeedTransport& transport, const Path& path, uint64_t size) {
+  std::optional<File> file;
+  run_file_operation([&] {
+    fs::create_directories(path.parent_path());
+    file.emplace(path, File::Mode::kReadWrite);
+    if (const uint64_t existing_size = file->get_size(); existing_size > 0) {
+      // The file must not keep another's end while its other chunks are replaced.
+      file->truncate(std::min(size, existing_size - 1) / kChunkSize * kChunkSize);
+      file->sync_and_evict();
+    }
+  });
+  std::string checksums;
+  std::string existing_chunk;
+  for (uint64_t offset = 0; offset < file->get_size(); offset += kChunkSize) {
+    ByteWriter(checksums).write_fixed(read_chunk(*file, offset, existing_chunk));
+  }
+  transport.write_frame(checksums);
+  uint64_t received_size = 0;
+  for (uint64_t offset = 0; offset < size; offset += kChunkSize) {
+    runtime::check_interrupts();
+    const std::string_view chunk = transport.read_frame();
+    if (!chunk.empty() && chunk.size() != std::min<uint64_t>(kChunkSize, size - offset)) {
+      throw Error(sql_state::kProtocolViolation,
+                  "seed file \"{}\" of {} bytes has a chunk of {} bytes at offset {}",
+                  path.native(), size, chunk.size(), offset);
+    }
+    run_blocking([&] {
+      // A file whose end has arrived counts as complete (Listener::compute_fingerprint).
+      if (offset > 0 && size - offset <= kChunkSize) {
+        file->sync();
+      }
+      file->write_at(offset, chunk);
+      file->start_writeback(offset, kChunkSize);
+    });
+    received_size += chunk.size();
+  }
+  run_blocking([&] {
+    file->sync();
+    sync_directory(path.parent_path());
+  });
+  return size - received_size;
+}
 
 std::map<Path, uint64_t> list_file_sizes(const Path& directory) {
   std::map<Path, uint64_t> file_sizes;
@@ -264,7 +305,7 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
   }
   static std::atomic<uint64_t> export_count = 0;
   const Path output_directory =
-      options.directory / kExportDirectory / std::to_string(++export_count);
+      get_export_directory(options.directory) / std::to_string(++export_count);
   const absl::Cleanup export_remover = [&] {
     std::error_code error;  // install_seed removes what remains.
     run_blocking([&] { fs::remove_all(output_directory, error); });
@@ -285,22 +326,13 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
   manifest.wal_size = end_watermark.get_lsn() - manifest.start_lsn;
   transport.write_frame(encode_manifest(manifest));
   SeedSender sender(transport, options, wal);
-  // The next file is verified, and so read into the page cache, while the current one is sent.
-  std::optional<runtime::BackgroundJob> verification;
-  const auto start_verification = [&](auto file) {
-    if (file != manifest.file_sizes.end()) {
-      verification.emplace(
-          [&, file] { listener.verify_seed_file(output_directory / file->first); });
-    }
-  };
-  start_verification(manifest.file_sizes.begin());
-  for (auto file = manifest.file_sizes.begin(); file != manifest.file_sizes.end(); ++file) {
-    const Path path = output_directory / file->first;
-    verification->finish();
-    start_verification(std::next(file));
-    sender.send_file(path, file->second);
-    run_file_operation([&] { fs::remove(path); });
+  if (transport.serve_files) {
+    transport.serve_files(output_directory,
+                          [&] { run_file_operation([&] { sender.check_disk_space(); }); });
+  } else {
+    send_files(sender, output_directory, manifest, listener);
   }
+  runtime::pause_at_injection_point("seed_before_wal");
   try {
     sender.send_wal(*hold, end_watermark);
   } catch (const Error& error) {
@@ -324,8 +356,12 @@ ReceivedSeed receive_seed(const SeedTransport& transport, const Path& directory,
     }
   });
   uint64_t reused_size = 0;
-  for (const auto& [path, size] : manifest.file_sizes) {
-    reused_size += receive_file(transport, seed_directory / path, size);
+  if (transport.fetch_files) {
+    reused_size = transport.fetch_files(seed_directory, manifest.file_sizes, manifest.wal_size);
+  } else {
+    for (const auto& [path, size] : manifest.file_sizes) {
+      reused_size += receive_seed_file(transport, seed_directory / path, size);
+    }
   }
   const Lsn end_lsn = receive_wal(transport, seed_directory / "wal", manifest, accept_seed);
   run_file_operation([&] { complete_seed(directory); });
@@ -337,6 +373,19 @@ Path get_partial_seed_directory(const Path& directory) { return directory / kPar
 void complete_seed(const Path& directory) {
   fs::rename(get_partial_seed_directory(directory), directory / kCompleteSeedDirectory);
   sync_directory(directory);
+}
+
+Path get_export_directory(const Path& directory) { return directory / kExportDirectory; }
+
+// The file is only a hint, so it may be lost or fail to be written.
+void save_seed_source(const Path& directory, NodeId source_id) {
+  run_blocking([&] { std::ofstream(directory / kSourceFileName) << source_id; });
+}
+
+NodeId load_seed_source(const Path& directory) {
+  NodeId source_id = kNoNode;
+  run_blocking([&] { std::ifstream(directory / kSourceFileName) >> source_id; });
+  return source_id;
 }
 
 void mark_seed_as_repair(const Path& directory) {
@@ -351,6 +400,7 @@ void discard_partial_seed(const Path& directory) {
   const Path discarded_directory = directory / kExportDirectory / kPartialSeedDirectory;
   std::error_code error;  // The next start removes what remains.
   fs::remove(directory / kRepairMarkerName, error);
+  fs::remove(directory / kSourceFileName, error);
   if (fs::exists(directory / kPartialSeedDirectory, error)) {
     fs::create_directory(directory / kExportDirectory, error);
     fs::rename(directory / kPartialSeedDirectory, discarded_directory, error);

@@ -19,10 +19,26 @@ struct SeedTransport {
   std::function<void(std::string_view)> write_frame = [](std::string_view) {};
   // May add and remove exported files before the source lists them. Runs on the I/O pool.
   std::function<void(const Path& export_directory)> edit_export = [](const Path&) {};
+
+  // If set, these transfer the files by other means (parallel_seed.h). The first calls
+  // `check_disk_space` regularly, and the second returns the bytes that were already present.
+  std::function<void(const Path& export_directory, const std::function<void()>& check_disk_space)>
+      serve_files;
+  std::function<uint64_t(const Path& seed_directory, const std::map<Path, uint64_t>& file_sizes,
+                         uint64_t wal_size)>
+      fetch_files;
 };
 
 // `channel` must outlive the result.
 SeedTransport make_seed_transport(Channel& channel);
+
+// Transfer one file, without the chunks that the recipient has. `rate` is in bytes per second. The
+// second returns when the file is durable, with the number of bytes that were already present.
+void send_seed_file(const SeedTransport& transport, const Path& path, uint64_t size, uint64_t rate);
+uint64_t receive_seed_file(const SeedTransport& transport, const Path& path, uint64_t size);
+
+// Runs `function` on the I/O pool, and reports a std::filesystem failure as 58030.
+void run_file_operation(const std::function<void()>& function);
 
 // What a primary's seeds have learned from the earlier ones. Only for the replication thread.
 struct PrimarySeedState {
@@ -62,6 +78,13 @@ void complete_seed(const Path& directory);
 // with the directory locked, before anything in it is opened. Safe to repeat after a crash.
 // Returns whether there was a seed.
 bool install_seed(const Path& directory);
+
+// Returns the parent of the exports that the node in `directory` is sending.
+Path get_export_directory(const Path& directory);
+
+// The source of the unfinished download, which no other node can continue, or kNoNode.
+void save_seed_source(const Path& directory, NodeId source_id);
+NodeId load_seed_source(const Path& directory);
 
 // Records that the next download replaces corrupt data, which a restart would otherwise forget.
 void mark_seed_as_repair(const Path& directory);

@@ -76,9 +76,9 @@ def check_rows(cluster, model):
     assert not any("reseeding" in node.read_log() for node in cluster.nodes)
 
 
-def zero_extent(path):
+def zero_extent(path, start_fraction=0.25):
     with path.open("r+b") as file:
-        file.seek(path.stat().st_size // 4)
+        file.seek(int(path.stat().st_size * start_fraction))
         file.write(bytes(400_000))
 
 
@@ -173,6 +173,23 @@ def test_each_node_loses_other_rows_under_load(start_cluster, shift):
         finally:
             stop_event.set()
         load.result()
+    check_rows(cluster, model)
+
+
+def test_range_is_assembled_from_two_damaged_peers(start_cluster):
+    cluster = start_cluster(3, SETTINGS)
+    model = create_tables(cluster)
+    cluster.stop()  # Empties the caches.
+    paths = [find_table_file(node, "second") for node in cluster.nodes]
+    zero_extent(paths[0], 0.1)
+    zero_extent(paths[1], 0.65)
+    paths[2].unlink()
+    cluster.start()
+    wait_for_repair(cluster.nodes[2])
+    for node in cluster.nodes[:2]:
+        with contextlib.suppress(psycopg.Error):
+            node.execute("SELECT max(label) FROM second")
+        wait_for_repair(node)
     check_rows(cluster, model)
 
 

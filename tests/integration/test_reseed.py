@@ -1,0 +1,74 @@
+"""A reseed continues after a kill, and needs no room for two copies."""
+
+import re
+import shutil
+
+from harness.system import wait_until
+from tests.integration.archive_support import read_metric
+from tests.integration.node_support import flip_bit, suspend_statistics
+from tests.integration.slot_support import hold_injection_point
+from tests.known_issues.support import launch_node, restart_on_small_disk, try_remove_first_segment
+
+MIB = 1 << 20
+BODY = "(SELECT string_agg(md5((id * 100 + i)::text), '') FROM generate_series(1, 32) AS i)"
+ROWS_PER_FILE = 10000
+CHECK_ROWS = f"SELECT count(*) FROM notes WHERE body = {BODY}"
+
+
+def create_notes(cluster, file_count):
+    """Writes table files of 10 MB, and removes their WAL."""
+    primary = cluster.get_primary()
+    suspend_statistics(primary)
+    primary.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
+    for index in range(file_count):
+        for start in range(index * ROWS_PER_FILE, (index + 1) * ROWS_PER_FILE, 500):
+            primary.execute(f"INSERT INTO notes SELECT id, {BODY} "
+                            f"FROM generate_series({start}, {start + 499}) AS id")
+        cluster.wait_for_replay()
+        for node in cluster.nodes:
+            node.execute("CHECKPOINT")
+    for node in cluster.nodes:
+        wait_until(lambda: try_remove_first_segment(node), "the removal of WAL")
+
+
+def test_killed_download_returns_to_its_source(start_cluster):
+    cluster = start_cluster(3)
+    create_notes(cluster, 3)
+    primary, [other_standby, node] = cluster.get_primary(), cluster.get_standbys()
+    node.kill()
+    shutil.rmtree(node.directory)
+    # The first choice is the other standby, so the download must come from the primary.
+    (other_standby.directory / "seed.export").touch()
+    with hold_injection_point(primary, "seed_before_wal") as wait_for_hits:
+        launch_node(node)
+        wait_for_hits()
+        node.kill()
+    (other_standby.directory / "seed.export").unlink()
+    table_size = sum(path.stat().st_size for path in node.directory.glob("seed.partial/*/*.sst"))
+    # Only a node that does not read its complete files again keeps this damage.
+    flip_bit(max(node.directory.glob("seed.partial/*/*.sst"), key=lambda path: path.stat().st_size))
+    node.start()
+    [reused_size] = re.findall(r"\((\d+) bytes reused", node.read_log())
+    assert int(reused_size) >= table_size > 25 * MIB
+    assert node.fetch_value(CHECK_ROWS) == 3 * ROWS_PER_FILE
+    assert read_metric(node, "walshift_repaired_sectors_total") == 1
+
+
+def test_reseed_replaces_the_store_in_place_once_the_peers_are_healthy(start_cluster):
+    cluster = start_cluster(3)
+    create_notes(cluster, 5)
+    primary, [other_standby, node] = cluster.get_primary(), cluster.get_standbys()
+    directory = restart_on_small_disk(node, 100)  # The row store has 52 MB.
+    other_standby.stop()
+    max(directory.glob("store/MANIFEST-*")).unlink()
+    wait_until(lambda: "keeps until its peers are healthy" in node.read_log(), "the refusal")
+    assert "reopening" not in node.read_log()
+    assert not any(directory.glob("seed.partial/*/*"))
+    other_standby.start()
+    wait_until(lambda: "installed the seed" in node.read_log(), "the reseed")
+    cluster.wait_for_recovery()
+    primary.execute("DELETE FROM notes WHERE id = 0")
+    cluster.wait_for_replay()
+    assert node.fetch_value(CHECK_ROWS) == 5 * ROWS_PER_FILE - 1
+    wait_until(lambda: not any(directory.glob("corrupt*")), "the end of the quarantine")
+    assert not any(directory.glob("unrecovered*"))
