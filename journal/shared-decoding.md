@@ -123,8 +123,57 @@ was the insert's background work on four nodes. The benchmark now waits for it, 
 - A termination interrupted the wait for a slow consumer's socket. Waiting on would have kept the
   slot acquired, which defeats `pg_terminate_backend`, so the rest of the transaction is buffered.
 
-## Details of the implementation
+## Decoding once per node
 
-Streams on one node that have the same plugin, options and output settings share the output of the last
-100 ms. Under continuous commits, a stream at the end of the WAL sends once per 50 µs times the node's number of
-streams: every 4 ms with 80 streams, and at least every 10 ms.
+**Problem.** The cache above served only streams with equal options, one transaction at a time, and only for the newest
+100 ms. Each publication decoded every row, twice with a row filter, and even rows of tables that it omits. A stream that
+fell behind lost the cache and never returned: 500 consumers needed 15 s to deliver 3 s of commits.
+
+**Design.** `BatchCache` keeps `SharedBatch` objects of up to 64 KiB of WAL, while some stream is within a few MB before
+them. A batch is parsed once, and memoizes three levels, each filled by the first stream that needs it: a change's decoded
+rows, its pgoutput message for one column list, and the framed output of a whole range for one set of options. A stream
+first scans the batch with only table OIDs, key hashes and row filters, which also replaces the dry run. Streams take one
+applied LSN per send interval, or each group of commits would be a batch of its own. A lone stream reads as before.
+
+Rejected on paper: a decoder thread that routes to queues, which needs a second path for lagging streams and makes one slow
+consumer everybody's memory; and rendering all tables once so that streams copy ranges, which decodes unpublished tables.
+
+**Live**, `bench.fan_out`, 3-4 s at an offered 20,000/s, of which 11,000-17,000/s were reached. The node and the clients
+had eight reserved cores of a machine with a load average of 60-110, so one consumer's figure varies by 30 µs. One run
+each; µs of the node's CPU per commit, and the seconds by which the last stream trailed the load.
+
+| Consumers | Before (ebcbfb4c) | Shared batches (3aac8fc) | With the fixes below (0d65ecd) |
+|---|---|---|---|
+| 1 | 138-155 | 131-151 | 122 |
+| 10, one publication | 155 | 150 | 132 |
+| 10, a publication each | 178 | 158 | 144 |
+| 200 row filters | 1,261; 7.8 s | 156 | 167 |
+| 1,000 publications of a small table | 3,476; 20.9 s | 181 | 197 |
+| 500, one publication | 2,101; 14.8 s | 349; 0.5 s | 186 |
+| 1,000, one publication | not run | 722; 3.3 s | 364; 1.35 s |
+| 1,000 row filters | not run | 269 | 268; 0.17 s |
+
+The slowest commit took 93-196 ms in all runs, and 93-156 ms with one consumer, so these runs cannot show a smaller effect on
+latency. The 1,000 whole streams sent 24 GB in 5.4 s to two Python readers on the same cores.
+
+**A backlog** of 250,000-300,000 transactions, drained from copies of one slot; µs of CPU per transaction, without RocksDB's
+threads:
+
+| Streams | Before | Shared batches | One load of each batch | One recording of each output |
+|---|---|---|---|---|
+| 1 | 2.1 | 1.3-1.4 | 1.5-2.1 | 1.6-2.1 |
+| 10, one publication | 15.4 | 18.4 | 9.6-15.9 | 6.4 |
+| 100, one publication | 128 | 98 | 61-126 | 30 |
+| 8, a publication each | 23.8 | 14.7 | 8.5-10.6 | 9.1 |
+| 8 row filters | 40.8 | 7.8 | 4.8-5.2 | 4.3 |
+| 8 shards | | 7.0 | 2.6-3.4 | 3.3-3.6 |
+
+**Wrong guesses.** The first version let no stream wait for another, on the theory that a duplicate is cheaper than a wakeup.
+But streams wake together and yield every 200 µs, so most of them had begun a batch before the first finished it. They now
+wait for the one that loads a batch, and up to 20 ms for the one that records its output. The third column also has changes
+that were guessed to be the cause, and showed no gain for the 100 streams: recordings that continue while the socket is
+full, rewritten send times instead of an expiry, and sends without a copy.
+
+**What remains.** A stream with a publication of its own pays about 1 µs for each transaction that it sends, for its Begin,
+Commit and headers; keying the output by the effective selection instead of the names would remove that for equal
+publications. A row filter costs about 0.15 µs per transaction and stream. Large transactions are not shared.
