@@ -2,6 +2,7 @@
 
 #include <map>
 #include <random>
+#include <ranges>
 
 #include "common/corruption.h"
 #include "storage/parity_file.h"
