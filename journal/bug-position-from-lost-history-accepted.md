@@ -33,3 +33,5 @@ alternatives were rejected on reading the code, without being built:
 The old slots are invalidated, so the consumer has had an error that tells it to reload. `force-primary` of 0.1.0
 invalidates nothing. An upgraded member could recognize it by a term that rises by a million or more. But the forced
 primary runs 0.1.0 and would keep the cluster slots valid, so the members' states would differ.
+
+Later, [LSN jumps](lsn-jumps.md) removed the cause and replaced the check of record boundaries.

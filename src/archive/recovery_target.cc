@@ -13,19 +13,32 @@ std::string format_time(WallTime time) {
 }
 
 TargetFinder::TargetFinder(RecoveryTarget target, Lsn backup_end_lsn,
-                           std::optional<WallTime> backup_time)
+                           std::optional<WallTime> backup_time, wal::LsnJumps backup_jumps)
     : target_(target),
       backup_end_lsn_(backup_end_lsn),
+      jumps_(std::move(backup_jumps)),
       end_lsn_(backup_end_lsn),
       end_time_(backup_time),
       is_end_time_unknown_(!backup_time),
-      has_reached_target_(target.lsn == backup_end_lsn) {
-  if ((target.lsn && *target.lsn < backup_end_lsn) || (target.time && target.time < backup_time)) {
+      has_reached_target_(get_target_position() == backup_end_lsn) {
+  if ((target.lsn && get_target_position() < backup_end_lsn) ||
+      (target.time && target.time < backup_time)) {
     throw_target_before_backup();
   }
 }
 
+// A target is a client LSN, or a WAL position from a log or `wal dump`, which is far smaller.
+std::optional<Lsn> TargetFinder::get_target_position() const {
+  const uint64_t offset = jumps_.get_offset_at(kMaxLsn);
+  return target_.lsn && *target_.lsn >= offset ? *target_.lsn - offset : target_.lsn;
+}
+
 bool TargetFinder::accept_record(const wal::Record& record) {
+  if (record.type == wal::RecordType::kTermStart && record.start_lsn >= backup_end_lsn_) {
+    if (const uint64_t offset = wal::decode_lsn_offset(record.payload); offset != 0) {
+      jumps_.add_jump(record.start_lsn, offset);
+    }
+  }
   const std::optional<WallTime> time = time_reader_.read_time(record);
   if (target_.time && time > target_.time) {
     if (record.end_lsn <= backup_end_lsn_) {
@@ -43,9 +56,10 @@ bool TargetFinder::accept_record(const wal::Record& record) {
     has_reached_target_ = true;
     return false;
   }
-  if (target_.lsn && record.end_lsn >= *target_.lsn) {
+  if (const std::optional<Lsn> target_lsn = get_target_position();
+      target_lsn && record.end_lsn >= *target_lsn) {
     has_reached_target_ = true;
-    if (record.end_lsn > *target_.lsn) {
+    if (record.end_lsn > *target_lsn) {
       return false;
     }
   }
@@ -80,7 +94,8 @@ std::string TargetFinder::describe_target() const {
 }
 
 std::string TargetFinder::describe_end() const {
-  return "LSN " + format_lsn(end_lsn_) + (end_time_ ? " (" + format_time(*end_time_) + ")" : "");
+  return "LSN " + format_lsn(jumps_.get_client_lsn(end_lsn_)) +
+         (end_time_ ? " (" + format_time(*end_time_) + ")" : "");
 }
 
 }  // namespace walshift::archive

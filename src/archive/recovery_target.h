@@ -2,6 +2,7 @@
 
 #include "transaction/record/commit_time.h"
 #include "wal/batch.h"
+#include "wal/lsn_jumps.h"
 
 namespace walshift::archive {
 
@@ -19,7 +20,8 @@ std::string format_time(WallTime time);
 class TargetFinder {
  public:
   // No commit in the backup's row store is later than `backup_time`, if that is known.
-  TargetFinder(RecoveryTarget target, Lsn backup_end_lsn, std::optional<WallTime> backup_time);
+  TargetFinder(RecoveryTarget target, Lsn backup_end_lsn, std::optional<WallTime> backup_time,
+               wal::LsnJumps backup_jumps = {});
 
   // Call it for each record of the backup, and then of the archive until has_reached_target.
   // Returns whether `record` belongs to the prefix.
@@ -36,9 +38,11 @@ class TargetFinder {
  private:
   [[noreturn]] void throw_target_before_backup() const;
   std::string describe_target() const;
+  std::optional<Lsn> get_target_position() const;
 
   const RecoveryTarget target_;
   const Lsn backup_end_lsn_;
+  wal::LsnJumps jumps_;
   transaction::TimeReader time_reader_;
   Lsn end_lsn_;
   std::optional<WallTime> end_time_;  // The latest time in the prefix.

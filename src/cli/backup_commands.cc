@@ -192,6 +192,12 @@ BackupContents write_backup(const Path& output_directory,
   return contents;
 }
 
+std::string format_end_lsn(const Path& backup_directory, const BackupContents& contents) {
+  const wal::TermHistory history =
+      wal::load_term_history(node::get_wal_directory(backup_directory));
+  return format_lsn(history.get_lsn_jumps().get_client_lsn(contents.end_lsn));
+}
+
 }  // namespace
 
 void create_backup(const std::string& dsn, const Path& output_directory,
@@ -205,11 +211,11 @@ void create_backup(const std::string& dsn, const Path& output_directory,
     previous.request_files(connection);
     BackupContents copy{download_seed(connection, output_directory),
                         previous.link_omitted_files(output_directory)};
-    node::check_recovery_files(output_directory);  // A source of release 0.2.0 does not.
+    node::check_recovery_files(output_directory);
     return copy;
   });
   fmt::print("The backup in \"{}\" has every commit up to LSN {}.\n", output_directory.native(),
-             format_lsn(contents.end_lsn));
+             format_end_lsn(output_directory, contents));
   if (!previous_directory.empty()) {
     fmt::print("It shares {} files with \"{}\", and remains complete without that backup.\n",
                contents.linked_entries.size(), previous_directory.native());
@@ -233,7 +239,7 @@ void create_offline_backup(const Path& node_directory, const Path& output_direct
   fmt::print(
       "The backup in \"{}\" has this node's WAL, up to LSN {}. Other nodes may have later "
       "commits.\n",
-      output_directory.native(), format_lsn(contents.end_lsn));
+      output_directory.native(), format_end_lsn(output_directory, contents));
 }
 
 void prune_backups(const Path& parent_directory, size_t keep_count,

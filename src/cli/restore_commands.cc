@@ -76,8 +76,9 @@ class WalContinuation {
  private:
   WalContinuation(const RestoreSource& source, const archive::LogEnd& end,
                   const std::optional<node::BackupLabel>& label)
-      : finder_(source.target, end.position.lsn,
-                label ? std::optional(label->time) : std::nullopt) {
+      : finder_(source.target, end.position.lsn, label ? std::optional(label->time) : std::nullopt,
+                wal::load_term_history(node::get_wal_directory(source.backup_directory))
+                    .get_lsn_jumps()) {
     if (!source.archive_directories.empty()) {
       reader_.emplace(source.archive_directories, end);
     }
@@ -129,9 +130,10 @@ void initialize_first_primary(std::vector<NodeLayout> nodes) {
 
   const Term term = wal.get_insert_position().term + 1;
   const slot::Command restore{.operation = slot::Operation::kRestore, .time = get_wall_time()};
-  wal.begin_term(term);
-  if (membership.get_required_version() > wal.get_cluster_version()) {
-    std::ignore = wal.append_cluster_version(membership.get_required_version(), term);
+  wal.begin_term(term, /*is_restore=*/true);
+  // With an older backup, the LSNs then jump at the forced election that follows.
+  if (wal.get_cluster_version() < kNewestFormatVersion) {
+    std::ignore = wal.append_cluster_version(kNewestFormatVersion, term);
   }
   std::ignore = wal.append(wal::RecordType::kMembership,
                            encode_membership(membership, wal.get_cluster_version()), term);

@@ -78,6 +78,7 @@ struct DecoderEnvironment {
   // These select the publications for a transaction that was open while they changed.
   bool is_cluster_slot = true;
   Lsn slot_start_lsn = kInvalidLsn;
+  uint64_t client_lsn_offset = 0;  // See wal/lsn_jumps.h. No valid slot spans a jump.
   slot::Shard shard;
   bool has_ddl_messages = false;  // Requires `format_default`.
   // Equal in decoders that have the same plugin, `format_options` and options, apart from those

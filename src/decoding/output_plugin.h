@@ -50,6 +50,8 @@ struct StreamState {
 
   // Stands for the start of PostgreSQL's commit record: after every change, and before end_lsn.
   Lsn get_commit_lsn() const { return end_lsn - 1; }
+  // For each LSN in a plugin's output. The sink gets WAL positions.
+  Lsn get_client_lsn(Lsn lsn) const { return lsn + environment.client_lsn_offset; }
   uint32_t get_protocol_xid() const { return static_cast<uint32_t>(commit.xid); }
   std::string format_commit_time() const;
   void report_warning(const Error& warning);

@@ -218,7 +218,7 @@ class PgoutputPlugin final : public OutputPlugin {
     }
     output_ += 'M';
     writer_.write_fixed(message.is_transactional);
-    writer_.write_big_endian(state_.change_lsn);
+    writer_.write_big_endian(state_.get_client_lsn(state_.change_lsn));
     append_string(message.prefix);
     writer_.write_big_endian<uint32_t>(message.content.size());
     output_ += message.content;
@@ -231,8 +231,8 @@ class PgoutputPlugin final : public OutputPlugin {
     }
     output_ += 'C';
     output_ += '\0';  // Flags.
-    writer_.write_big_endian(state_.get_commit_lsn());
-    writer_.write_big_endian(state_.end_lsn);
+    writer_.write_big_endian(state_.get_client_lsn(state_.get_commit_lsn()));
+    writer_.write_big_endian(state_.get_client_lsn(state_.end_lsn));
     writer_.write_big_endian(state_.commit.commit_time);
     send_output();
   }
@@ -294,7 +294,7 @@ class PgoutputPlugin final : public OutputPlugin {
       return;
     }
     output_ += 'B';
-    writer_.write_big_endian(state_.get_commit_lsn());
+    writer_.write_big_endian(state_.get_client_lsn(state_.get_commit_lsn()));
     writer_.write_big_endian(state_.commit.commit_time);
     writer_.write_big_endian(state_.get_protocol_xid());
     send_output();

@@ -160,7 +160,7 @@ void PublicationFilter::throw_filter_error(const Rule& rule, SqlState cause) con
           sql_state::kObjectNotInPrerequisiteState,
           R"(the row filter of publication "{}" for table "{}" failed with SQLSTATE {} at LSN {})",
           rule.definition.publication_name, format_table_name(*state_->catalog, *table_), cause,
-          format_lsn(state_->change_lsn))
+          format_lsn(state_->get_client_lsn(state_->change_lsn)))
           .with_hint("Correct the filter, drop the slot, create it again and reload the consumer "
                      "from a new snapshot."));
 }

@@ -151,7 +151,7 @@ class Wal2jsonPlugin : public OutputPlugin {
 
   void write_lsn(std::string_view key, Lsn lsn) {
     if (settings_.includes_lsn) {
-      json_.write_key(key).write_string(format_lsn(lsn));
+      json_.write_key(key).write_string(format_lsn(state_.get_client_lsn(lsn)));
     }
   }
 
@@ -184,7 +184,7 @@ class Wal2jsonPlugin : public OutputPlugin {
       throw Error(sql_state::kProgramLimitExceeded,
                   "the transaction that ends at {} is too large for one wal2json message: "
                   "it exceeds {} bytes",
-                  format_lsn(state_.end_lsn), message_start_.get_size())
+                  format_lsn(state_.get_client_lsn(state_.end_lsn)), message_start_.get_size())
           .with_hint(
               "Use the option write-in-chunks or format-version 2. The slot is still valid.");
     }

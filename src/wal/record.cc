@@ -153,6 +153,13 @@ std::string encode_term_start(Term term) {
 
 Term decode_term_start(std::string_view payload) { return ByteReader(payload).read_fixed<Term>(); }
 
+uint64_t decode_lsn_offset(std::string_view term_start_payload) {
+  constexpr size_t kPrefixSize = sizeof(Term) + sizeof(uint64_t);
+  return term_start_payload.size() < kPrefixSize + sizeof(uint64_t)
+             ? 0
+             : ByteReader(term_start_payload.substr(kPrefixSize)).read_fixed<uint64_t>();
+}
+
 std::string encode_cluster_version(FormatVersion version) {
   std::string payload;
   ByteWriter(payload).write_fixed(version);

@@ -117,6 +117,8 @@ class RecordIterator {
 
 std::string encode_term_start(Term term);
 Term decode_term_start(std::string_view payload);
+// Returns the offset that follows the term and the nonce (lsn_jumps.h), or 0 without a jump.
+uint64_t decode_lsn_offset(std::string_view term_start_payload);
 
 std::string encode_cluster_version(FormatVersion version);
 // Throws 55000 for a version above kNewestFormatVersion.

@@ -20,6 +20,7 @@ void TermHistory::truncate(Lsn end_lsn) {
   std::erase_if(memberships_, [&](const auto& record) { return record.start_lsn >= end_lsn; });
   std::erase_if(cluster_versions_, [&](const auto& record) { return record.first >= end_lsn; });
   std::erase_if(nonces_, [&](const auto& record) { return record.first >= end_lsn; });
+  lsn_jumps_.truncate(end_lsn);
 }
 
 uint64_t TermHistory::get_nonce_at(Lsn end_lsn) const {

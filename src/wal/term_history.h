@@ -6,6 +6,7 @@
 #include "common/codec_fields.h"
 #include "common/file.h"
 #include "common/identifiers.h"
+#include "wal/lsn_jumps.h"
 
 namespace walshift::wal {
 
@@ -52,6 +53,8 @@ class TermHistory {
     cluster_versions_.emplace_back(start_lsn, version);
   }
   void add_nonce(Lsn start_lsn, uint64_t nonce) { nonces_.emplace_back(start_lsn, nonce); }
+  void add_lsn_jump(Lsn start_lsn, uint64_t offset) { lsn_jumps_.add_jump(start_lsn, offset); }
+  const LsnJumps& get_lsn_jumps() const { return lsn_jumps_; }
 
   // Returns the last nonce of a term-start or cluster version record before `end_lsn`, or 0. It
   // differs between two primaries of one term, which exist after a return to older disks.
@@ -85,7 +88,8 @@ class TermHistory {
   bool operator==(const TermHistory&) const = default;
   auto get_fields() {
     return std::tie(codec::version_1::kVarints, entries_, memberships_, codec::kSinceVersion2,
-                    cluster_versions_, codec::kSinceVersion3, nonces_);
+                    cluster_versions_, codec::kSinceVersion3, nonces_, codec::kSinceVersion4,
+                    lsn_jumps_);
   }
 
  private:
@@ -93,6 +97,7 @@ class TermHistory {
   std::vector<MembershipRecord> memberships_;
   std::vector<std::pair<Lsn, FormatVersion>> cluster_versions_;
   std::vector<std::pair<Lsn, uint64_t>> nonces_;
+  LsnJumps lsn_jumps_;
 };
 
 }  // namespace walshift::wal

@@ -3,6 +3,7 @@
 #include "common/check.h"
 #include "common/corruption.h"
 #include "common/crypto.h"
+#include "common/history_epoch.h"
 #include "runtime/time_slice.h"
 #include "runtime/worker.h"
 #include "wal/segment_store.h"
@@ -94,10 +95,15 @@ Wal::~Wal() {
   flusher_.join();
 }
 
-AppendResult Wal::begin_term(Term term) {
-  const std::string payload = append_nonce(encode_term_start(term), cluster_version_);
+AppendResult Wal::begin_term(Term term, bool is_restore) {
+  std::string payload = append_nonce(encode_term_start(term), cluster_version_);
   runtime::WakeupList wakeups;
   const LockGuard lock(mutex_);
+  if (cluster_version_ >= kFormatVersion4 &&
+      (is_restore || get_history_epoch(term) > get_history_epoch(history_.get_term_at(kMaxLsn)))) {
+    ByteWriter(payload).write_fixed(
+        history_.get_lsn_jumps().choose_offset(tail_->get_end_lsn(), get_wall_time()));
+  }
   update_history_unlocked(
       {.start_lsn = tail_->get_end_lsn(), .type = RecordType::kTermStart, .payload = payload});
   open_term_ = term;
@@ -163,6 +169,9 @@ void Wal::update_history_unlocked(const Record& record) {
   if (record.type == RecordType::kTermStart) {
     history_.add_term(decode_term_start(record.payload), record.start_lsn);
     add_nonce(sizeof(Term));
+    if (const uint64_t offset = decode_lsn_offset(record.payload); offset != 0) {
+      history_.add_lsn_jump(record.start_lsn, offset);
+    }
   } else if (record.type == RecordType::kMembership) {
     history_.add_membership(record.start_lsn, record.payload);
   } else if (record.type == RecordType::kClusterVersion) {
@@ -319,6 +328,11 @@ Term Wal::get_term_at(Lsn end_lsn) const {
 TermHistory Wal::get_term_history() const {
   const LockGuard lock(mutex_);
   return history_;
+}
+
+LsnJumps Wal::get_lsn_jumps() const {
+  const LockGuard lock(mutex_);
+  return history_.get_lsn_jumps();
 }
 
 FormatVersion Wal::get_cluster_version_at(Lsn end_lsn) const {

@@ -63,7 +63,8 @@ class Wal {
   ~Wal();
 
   // Appends the term-start record and accepts appends of `term` until end_term.
-  AppendResult begin_term(Term term);
+  // Client LSNs jump there if `is_restore`, or if the term begins a history epoch.
+  AppendResult begin_term(Term term, bool is_restore = false);
   void end_term();
 
   // Appends the record that raises the cluster version.
@@ -131,6 +132,12 @@ class Wal {
   // Returns the version of the prefix that ends at `end_lsn`. With a committed LSN, that is the
   // newest format that a local file may have.
   FormatVersion get_cluster_version_at(Lsn end_lsn) const;
+
+  LsnJumps get_lsn_jumps() const;
+  Lsn get_client_lsn(Lsn lsn) const { return get_lsn_jumps().get_client_lsn(lsn); }
+  Lsn get_wal_position(Lsn client_lsn) const {
+    return get_lsn_jumps().get_wal_position(client_lsn);
+  }
 
   // Whether opening found the log shorter than it had been synced: corruption, not a torn tail.
   // This stays true across restarts until it is cleared.

@@ -62,7 +62,7 @@ def wait_for_archive(*nodes):
     cluster = nodes[0].cluster
     lsn = cluster.get_wal_lsn()
     wait_until(lambda: cluster.get_wal_lsn() > lsn, "a time record")
-    lsn = cluster.get_wal_lsn()
+    lsn = parse_lsn(cluster.get_primary().get_status()["applied_lsn"])  # A WAL position.
     for node in nodes:
         wait_until(lambda: read_metric(node, "walshift_archive_lsn_bytes") >= lsn,
                    f"the archive of {node.name}")

@@ -27,17 +27,17 @@ def test_new_slot_refuses_a_position_from_a_lost_history(node, tmp_path, base_po
     with restored:
         primary = restored.get_primary()
         create_slot(primary, "orders", scope)
-        with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState, match="ahead of the end"):
+        with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState, match="not part of"):
             read_first_change(primary, lost_lsn)
         primary.execute("INSERT INTO items SELECT generate_series(1, 2000)")
         end_lsn = parse_lsn(primary.fetch_value("SELECT pg_current_wal_lsn()"))
         insert_items(primary, 0)
-        with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState, match="two records"):
+        with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState, match="not part of"):
             read_first_change(primary, lost_lsn)
 
         assert read_first_change(primary, end_lsn).payload.endswith(":0")
-        # The slot has been used now, so it may have sent a position inside a record.
-        assert read_first_change(primary, lost_lsn).payload.endswith(":1")
+        with pytest.raises(psycopg2.errors.ObjectNotInPrerequisiteState, match="not part of"):
+            read_first_change(primary, lost_lsn)
 
 
 @both_scopes

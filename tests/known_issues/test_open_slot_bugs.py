@@ -13,7 +13,6 @@ from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, SUCCESS, capture_sql_state,
                                             create_slot, get_slot_column, insert_items, open_stream,
                                             peek_item_ids)
-from tests.integration.test_history_loss import restore_backup
 from tests.known_issues.support import (check_result, list_open_bugs, mark_open_bug, poll_condition,
                                         poll_response, try_remove_first_segment, write_filler)
 
@@ -84,25 +83,6 @@ def test_terminated_stream_ends_between_transactions(node):
                     select.select([cursor], [], [], 1)
                 time.sleep(0.001)
     assert payload.startswith("COMMIT")
-
-
-@mark_open_bug("position-from-lost-history-accepted")
-def test_used_slot_refuses_a_position_from_a_lost_history(node, tmp_path, base_port):
-    restored = restore_backup(node.cluster.binary, tmp_path, base_port, 1, "--dsn", node.dsn)
-    create_slot(node, "orders")
-    write_filler(node, 1)
-    lost_lsn, sql_state = node.cluster.get_wal_lsn(), SUCCESS
-    with restored:
-        primary = restored.get_primary()
-        create_slot(primary, "orders")
-        peek_item_ids(primary, "orders")  # Trigger.
-        write_filler(primary, 2)
-        try:
-            with open_stream(primary, lost_lsn):
-                pass
-        except psycopg2.Error as error:
-            sql_state = error.pgcode
-    assert sql_state == "55000"
 
 
 @mark_open_bug("empty-poll-ignores-cancellation", is_race=True)

@@ -61,7 +61,8 @@ class ChangeGenerator final : private decoding::MessageSink {
       session_.record_local_slot();
     }
     start_lsn_ = acquisition_->get_slot().confirmed_lsn;
-    reader_.emplace(session_, *acquisition_, kInvalidLsn, upto_lsn,
+    reader_.emplace(session_, *acquisition_, kInvalidLsn,
+                    session_.get_node().get_wal().get_wal_position(upto_lsn),
                     make_plugin_options(call.arguments.subspan(3)), sink);
     if (!is_consuming_) {
       reader_->mark_as_peek();
@@ -193,7 +194,7 @@ class ChangeGenerator final : private decoding::MessageSink {
     // Before the slot is advanced past the message.
     types::check_value_size(data_size);
     ByteWriter writer(write_block_);
-    writer.write_fixed(lsn);
+    writer.write_fixed(lsn + reader_->get_client_lsn_offset());
     writer.write_fixed(static_cast<uint32_t>(xid));
     writer.write_varint(data_size);
     ++row_count_;

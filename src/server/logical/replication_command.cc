@@ -33,7 +33,8 @@ void identify_system(Session& session) {
                     {"xlogpos", types::kText},
                     {"dbname", types::kText}},
                    {std::to_string(session.get_node().get_system_identifier()), "1",
-                    format_lsn(applied_lsn), session.get_database_name()});
+                    format_lsn(session.get_node().get_wal().get_client_lsn(applied_lsn)),
+                    session.get_database_name()});
 }
 
 void execute_create_slot(Session& session, const ReplicationCommand& command) {
@@ -78,13 +79,14 @@ void execute_create_slot(Session& session, const ReplicationCommand& command) {
         std::make_shared<std::pair<decltype(exported), std::shared_ptr<const void>>>(
             exported, publish_snapshot(session.get_status(), exported->snapshot)));
   }
-  write_single_row(session,
-                   {{"slot_name", types::kText},
-                    {"consistent_point", types::kText},
-                    {"snapshot_name", types::kText},
-                    {"output_plugin", types::kText}},
-                   {slot.name, format_lsn(slot.confirmed_lsn),
-                    exported ? std::optional(exported->name) : std::nullopt, slot.plugin});
+  write_single_row(
+      session,
+      {{"slot_name", types::kText},
+       {"consistent_point", types::kText},
+       {"snapshot_name", types::kText},
+       {"output_plugin", types::kText}},
+      {slot.name, format_lsn(session.get_node().get_wal().get_client_lsn(slot.confirmed_lsn)),
+       exported ? std::optional(exported->name) : std::nullopt, slot.plugin});
 }
 
 // A slot's scope decides whether it fails over, so the command only has options to check.

@@ -37,7 +37,7 @@ Row create_logical_slot(const FunctionCall& call) {
                    .plugin = get_string(call, 1),
                    .is_temporary = call[2].get_bool()},
                   {.is_two_phase = call[3].get_bool(), .is_failover = call[4].get_bool()});
-  return {call[0], Value::from_lsn(slot.confirmed_lsn)};
+  return {call[0], make_lsn_value(call.session, slot.confirmed_lsn)};
 }
 
 Row copy_logical_slot(const FunctionCall& call) {
@@ -69,15 +69,16 @@ Row copy_logical_slot(const FunctionCall& call) {
        .source_name = source.name,
        .is_temporary = call.arguments.size() > 2 ? call[2].get_bool() : source.is_temporary});
   DeferredAdvances& advances = get_session(call.session).get_deferred_advances();
-  return {call[1], Value::from_lsn(advances.copy_advances(source.name, slot))};
+  return {call[1], make_lsn_value(call.session, advances.copy_advances(source.name, slot))};
 }
 
 Row advance_logical_slot(const FunctionCall& call) {
   if (call[1].get_lsn() == kInvalidLsn) {
     throw Error(sql_state::kInvalidParameterValue, "invalid target WAL LSN 0/0");
   }
-  return {call[0], Value::from_lsn(advance_slot(get_session(call.session), get_string(call, 0),
-                                                call[1].get_lsn()))};
+  return {call[0],
+          make_lsn_value(call.session, advance_slot(get_session(call.session), get_string(call, 0),
+                                                    call[1].get_lsn()))};
 }
 
 Value compute_shard(const FunctionCall& call) {
@@ -126,8 +127,9 @@ Value synchronize_slots(const FunctionCall& call) {
 
 // The argument `flush` has no effect, because every message is durable when its commit returns.
 Value emit_message(const FunctionCall& call) {
-  return Value::from_lsn(call.session.get_transaction().get_writer().emit_message(
-      {call[0].get_bool(), call[1].get_text(), call[2].get_bytes()}));
+  return make_lsn_value(call.session,
+                        call.session.get_transaction().get_writer().emit_message(
+                            {call[0].get_bool(), call[1].get_text(), call[2].get_bytes()}));
 }
 
 // Adds a function that returns one row: a slot name and an LSN.

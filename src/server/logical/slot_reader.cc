@@ -1,6 +1,5 @@
 #include "server/logical/slot_reader.h"
 
-#include "common/history_epoch.h"
 #include "common/log.h"
 #include "decoding/backfill_rows.h"
 #include "node/node.h"
@@ -30,18 +29,15 @@ auto read_slot_wal(node::SlotService::Acquisition& acquisition, const auto& read
   }
 }
 
-[[noreturn]] void throw_invalid_start_lsn(Lsn start_lsn, std::string_view reason) {
-  throw Error(sql_state::kObjectNotInPrerequisiteState, "requested starting point {} {}",
-              format_lsn(start_lsn), reason)
-      .with_detail("The position belongs to another cluster, or to commits that were lost.")
-      .with_hint("Discard the consumer's position, and reload it from a new slot's snapshot.");
-}
-
 void check_lsn_is_applied(node::Node& node, Lsn start_lsn) {
   const Lsn applied_lsn = node.get_database().get_applied_watermark().get_lsn();
   if (start_lsn > applied_lsn) {
-    throw_invalid_start_lsn(start_lsn,
-                            "is ahead of the end of the WAL, " + format_lsn(applied_lsn));
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "requested starting point {} is ahead of the end of the WAL, {}",
+                format_lsn(node.get_wal().get_client_lsn(start_lsn)),
+                format_lsn(node.get_wal().get_client_lsn(applied_lsn)))
+        .with_detail("The position belongs to another cluster, or to commits that were lost.")
+        .with_hint("Discard the consumer's position, and reload it from a new slot's snapshot.");
   }
 }
 
@@ -69,6 +65,7 @@ decoding::DecoderEnvironment make_environment(Session& session, const slot::Slot
           .store = &session.get_node().get_database().get_store(),
           .is_cluster_slot = slot.scope == slot::Scope::kCluster,
           .slot_start_lsn = slot.start_lsn,
+          .client_lsn_offset = session.get_node().get_wal().get_lsn_jumps().get_offset_at(slot.confirmed_lsn),
           .shard = slot.shard,
           .has_ddl_messages = slot.has_ddl_messages,
           .message_format_id = message_format_id,
@@ -105,6 +102,8 @@ SlotReader::SlotReader(Session& session, node::SlotService::Acquisition& acquisi
                        decoding::MessageSink& sink, uint64_t message_format_id)
     : acquisition_(acquisition),
       confirmed_lsn_(acquisition_.get_slot().confirmed_lsn),
+      client_lsn_offset_(
+          session.get_node().get_wal().get_lsn_jumps().get_offset_at(confirmed_lsn_)),
       start_lsn_(std::max(start_lsn, confirmed_lsn_)),
       end_lsn_(end_lsn),
       cursor_(session.get_node().get_wal(), acquisition_),
@@ -250,35 +249,10 @@ void SlotReader::continue_transaction() {
   }
 }
 
-void check_first_start_lsn(Session& session, const std::string& slot_name, Lsn start_lsn) {
-  node::Node& node = session.get_node();
-  if (start_lsn == kInvalidLsn ||
-      get_history_epoch(node.get_wal().get_insert_position().term) == 0) {
-    return;
-  }
-  node::SlotService& service = node.get_slot_service();
-  const slot::Slot slot = service.get_slot(session.get_slot_user(), slot_name);
-  if (!slot.is_valid() || slot.was_acquired || slot.confirmed_lsn != slot.start_lsn ||
-      start_lsn <= slot.confirmed_lsn) {
-    return;
-  }
-  service.wait_for_current_state();
-  check_lsn_is_applied(node, start_lsn);
-  const Lsn applied_lsn = node.get_database().get_applied_watermark().get_lsn();
-  DecodingMemory memory;
-  wal::Reader reader(node.get_wal(), slot.confirmed_lsn, &memory);
-  // The LSNs of a Begin and of the field commit_lsn differ from a record boundary by 1.
-  while (reader.get_lsn() < start_lsn - 1 && reader.read_record(applied_lsn)) {
-    runtime::yield_if_due();
-  }
-  if (reader.get_lsn() > start_lsn + 1) {
-    throw_invalid_start_lsn(start_lsn, "is not between two records of this cluster's WAL");
-  }
-}
-
-Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn) {
+Lsn advance_slot(Session& session, const std::string& slot_name, Lsn client_lsn) {
   node::Node& node = session.get_node();
   const auto acquisition = session.get_deferred_advances().acquire_slot(slot_name);
+  Lsn target_lsn = node.get_wal().get_wal_position(client_lsn);
   const slot::Slot& slot = acquisition->get_slot();
   if (slot.scope == slot::Scope::kLocal) {
     session.record_local_slot();
@@ -288,8 +262,8 @@ Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn)
       slot.skip_start_lsn != kInvalidLsn ? slot.skip_start_lsn : slot.confirmed_lsn;
   if (target_lsn < minimum_lsn) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "cannot advance replication slot to {}, minimum is {}", format_lsn(target_lsn),
-                format_lsn(minimum_lsn));
+                "cannot advance replication slot to {}, minimum is {}", format_lsn(client_lsn),
+                format_lsn(node.get_wal().get_client_lsn(minimum_lsn)));
   }
   if (target_lsn < slot.confirmed_lsn) {
     return slot.confirmed_lsn;

@@ -92,6 +92,8 @@ class SlotReader {
   // Both return a record boundary: each transaction before it was passed to the sink or skipped.
   slot::SlotPosition get_position() const { return position_; }
   Lsn get_lsn() const { return position_.lsn; }
+  // See wal/lsn_jumps.h. It is the same for all that a valid slot delivers.
+  uint64_t get_client_lsn_offset() const { return client_lsn_offset_; }
 
   bool has_binary_output() const { return decoder_.has_binary_output(); }
 
@@ -103,6 +105,7 @@ class SlotReader {
 
   node::SlotService::Acquisition& acquisition_;
   const Lsn confirmed_lsn_;  // At the start.
+  const uint64_t client_lsn_offset_;
   const Lsn start_lsn_;
   const Lsn end_lsn_;
   SlotCursor cursor_;
@@ -117,13 +120,8 @@ class SlotReader {
   Lsn selected_lsn_ = kInvalidLsn;  // The start of the record at which the decoder's skip stopped.
 };
 
-// After a loss of history, new commits reuse LSNs. Throws 55000 if the slot is unused, so that it
-// cannot have sent `start_lsn`, and that is no record boundary. Does not acquire the slot, so that
-// a retry is refused too.
-void check_first_start_lsn(Session& session, const std::string& slot_name, Lsn start_lsn);
-
-// Confirms the slot up to `target_lsn`, or the applied LSN if that is lower, and returns
-// the new position. Throws 55000 for a `target_lsn` before the current one.
-Lsn advance_slot(Session& session, const std::string& slot_name, Lsn target_lsn);
+// Confirms the slot up to `client_lsn`, or the applied LSN if that is lower, and returns
+// the new position. Throws 55000 for a `client_lsn` before the current one.
+Lsn advance_slot(Session& session, const std::string& slot_name, Lsn client_lsn);
 
 }  // namespace walshift::server

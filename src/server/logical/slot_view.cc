@@ -41,8 +41,8 @@ types::Row make_slot_row(Session& session, const slot::Slot& slot) {
       make_nullable(slot.is_active(), Value::from_integer(slot.get_active_session().process_id)),
       Value(),  // xmin and catalog_xmin: decoding needs no old row versions.
       Value(),
-      make_nullable(slot.is_valid(), Value::from_lsn(slot.restart_lsn)),
-      Value::from_lsn(slot.confirmed_lsn),
+      make_nullable(slot.is_valid(), make_lsn_value(session, slot.restart_lsn)),
+      make_lsn_value(session, slot.confirmed_lsn),
       Value::from_text(get_wal_status(slot, retained_size, session.get_settings())),
       make_nullable(slot.is_valid() && max_keep_size >= 0,
                     Value::from_integer(max_keep_size - retained_size)),

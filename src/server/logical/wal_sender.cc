@@ -7,6 +7,7 @@
 #include <cstring>
 #include <deque>
 
+#include "common/arithmetic.h"
 #include "node/node.h"
 #include "protocol/backend_messages.h"
 #include "server/logical/output_cache.h"
@@ -148,8 +149,9 @@ class WalSender final : private decoding::MessageSink {
         slot_(acquisition_.get_slot()),
         message_format_id_(intern_format(describe_output_format(slot_, /*includes_selection=*/false,
                                                                 command.plugin_options, session))),
-        reader_(session, acquisition_, command.start_lsn, kMaxLsn, command.plugin_options, *this,
-                *message_format_id_),
+        reader_(session, acquisition_,
+                session.get_node().get_wal().get_wal_position(command.start_lsn), kMaxLsn,
+                command.plugin_options, *this, *message_format_id_),
         batch_cache_(session.get_node().get_wal(),
                      session.get_node().get_database().get_catalog_history()),
         output_cache_(describe_output_format(slot_, /*includes_selection=*/true,
@@ -240,10 +242,11 @@ class WalSender final : private decoding::MessageSink {
   void write_header(Lsn lsn, size_t size) {
     last_message_position_ = reader_.get_lsn();
     has_transaction_output_ = true;
+    const Lsn client_lsn = lsn == kInvalidLsn ? lsn : lsn + reader_.get_client_lsn_offset();
     const DataHeader header{
         .size = swap_bytes<uint32_t>(sizeof(header) - sizeof(header.type) + size),
-        .start_lsn = swap_bytes(lsn),
-        .end_lsn = swap_bytes(lsn),
+        .start_lsn = swap_bytes(client_lsn),
+        .end_lsn = swap_bytes(client_lsn),
         .send_time = swap_bytes<uint64_t>(batch_time_)};
     const std::string_view bytes(reinterpret_cast<const char*>(&header), sizeof(header));
     output_.get_buffer() += bytes;
@@ -517,7 +520,8 @@ class WalSender final : private decoding::MessageSink {
     has_unreported_transaction_ &= reported_lsn_ < applied_watermark_.get_lsn();
     protocol::MessageWriter writer(output_.get_buffer(), BackendType::kCopyData);
     writer.write_fixed(kKeepalive);
-    writer.write_big_endian(is_transaction_partly_sent() ? confirmed_lsn_ : reported_lsn_);
+    writer.write_big_endian((is_transaction_partly_sent() ? confirmed_lsn_ : reported_lsn_) +
+                            reader_.get_client_lsn_offset());
     writer.write_big_endian(batch_time_);
     writer.write_fixed(is_reply_requested);
   }
@@ -567,9 +571,12 @@ class WalSender final : private decoding::MessageSink {
     protocol::MessageReader reader(body);
     const char type = reader.read_fixed<char>();
     if (type == kStatusUpdate) {
-      status_.write_lsn = reader.read_big_endian<Lsn>();
-      status_.flush_lsn = reader.read_big_endian<Lsn>();
-      status_.replay_lsn = reader.read_big_endian<Lsn>();
+      const auto read_position = [&] {
+        return subtract_saturating(reader.read_big_endian<Lsn>(), reader_.get_client_lsn_offset());
+      };
+      status_.write_lsn = read_position();
+      status_.flush_lsn = read_position();
+      status_.replay_lsn = read_position();
       confirmed_lsn_ =
           std::max(confirmed_lsn_,
                    std::min<Lsn>({status_.flush_lsn, reader_.get_lsn(), queued_record_lsn_}));
@@ -638,7 +645,6 @@ class WalSender final : private decoding::MessageSink {
 }  // namespace
 
 void stream_changes(Session& session, const ReplicationCommand& command) {
-  check_first_start_lsn(session, command.slot_name, command.start_lsn);
   protocol::Connection& connection = session.get_connection();
   QueuedOutput output(connection, session.get_node().get_database().get_spill_directory());
   try {

@@ -134,6 +134,10 @@ void Session::set_primary_term(Term term) {
   reported_settings_version_ = 0;  // For in_hot_standby.
 }
 
+types::Value make_lsn_value(sql::SessionContext& context, Lsn lsn) {
+  return types::Value::from_lsn(get_session(context).get_node().get_wal().get_client_lsn(lsn));
+}
+
 std::optional<slot::Scope> find_slot_scope(node::Node& node, std::string_view slot_name) {
   const std::vector<slot::Slot> slots = node.get_slot_service().list_applied_slots();
   const auto slot = std::ranges::find(slots, slot_name, &slot::Slot::name);

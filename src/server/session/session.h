@@ -283,6 +283,9 @@ class Session final : public sql::SessionContext {
   std::unique_ptr<DeferredAdvances> deferred_advances_;  // Null until its first use.
 };
 
+// Returns the pg_lsn that clients know the WAL position `lsn` by (wal/lsn_jumps.h).
+types::Value make_lsn_value(sql::SessionContext& context, Lsn lsn);
+
 // Returns nullopt if `node` has no such slot.
 std::optional<slot::Scope> find_slot_scope(node::Node& node, std::string_view slot_name);
 

@@ -53,7 +53,7 @@ void register_wal_functions(sql::FunctionRegistry& functions) {
         throw Error(sql_state::kObjectNotInPrerequisiteState, "recovery is in progress")
             .with_hint(name + "() cannot be executed on a standby.");
       }
-      return Value::from_lsn(get_lsn(get_node(call)));
+      return make_lsn_value(call.session, get_lsn(get_node(call)));
     };
     functions.add_scalar(name, {}, types::kPgLsn, evaluate, kVolatile);
   };
@@ -70,11 +70,15 @@ void register_wal_functions(sql::FunctionRegistry& functions) {
                        kVolatile);
   functions.add_scalar(
       "pg_last_wal_receive_lsn", {}, types::kPgLsn,
-      [](const FunctionCall& call) { return Value::from_lsn(get_flush_lsn(get_node(call))); },
+      [](const FunctionCall& call) {
+        return make_lsn_value(call.session, get_flush_lsn(get_node(call)));
+      },
       kVolatile);
   functions.add_scalar(
       "pg_last_wal_replay_lsn", {}, types::kPgLsn,
-      [](const FunctionCall& call) { return Value::from_lsn(get_applied_lsn(get_node(call))); },
+      [](const FunctionCall& call) {
+        return make_lsn_value(call.session, get_applied_lsn(get_node(call)));
+      },
       kVolatile);
 }
 

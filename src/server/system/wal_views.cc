@@ -19,8 +19,11 @@ using types::Value;
 
 node::Node& get_node(const RowBuilder& rows) { return get_session(rows.get_session()).get_node(); }
 
-// For an LSN or a time.
-Value make_nonzero(auto number) { return make_nullable(number != 0, number); }
+Value make_nonzero(WallTime time) { return make_nullable(time != 0, time); }
+
+Value make_lsn(const RowBuilder& rows, Lsn lsn) {
+  return lsn == kInvalidLsn ? Value() : make_lsn_value(rows.get_session(), lsn);
+}
 
 Value make_lag(const replication::LagMeter& meter) {
   const std::optional<Duration> lag = meter.find_lag(get_monotonic_time());
@@ -47,10 +50,10 @@ void add_standby_rows(const sql::Authorizer& authorizer, RowBuilder& rows) {
          {"client_port", address.port},
          {"backend_start", make_nonzero(progress.stream.start_time)},
          {"state", "streaming"},
-         {"sent_lsn", make_nonzero(std::max(progress.stream.end_lsn, peer.flush_lsn))},
-         {"write_lsn", make_nonzero(peer.flush_lsn)},
-         {"flush_lsn", make_nonzero(peer.flush_lsn)},
-         {"replay_lsn", make_nonzero(progress.replay_lsn)},
+         {"sent_lsn", make_lsn(rows, std::max(progress.stream.end_lsn, peer.flush_lsn))},
+         {"write_lsn", make_lsn(rows, peer.flush_lsn)},
+         {"flush_lsn", make_lsn(rows, peer.flush_lsn)},
+         {"replay_lsn", make_lsn(rows, progress.replay_lsn)},
          {"write_lag", make_lag(progress.flush_lag)},
          {"flush_lag", make_lag(progress.flush_lag)},
          {"replay_lag", make_lag(progress.replay_lag)},
@@ -74,10 +77,10 @@ void add_consumer_row(const SessionStatus& status, const sql::Authorizer& author
   }
   if (const StreamStatus& stream = status.stream; authorizer.is_superuser()) {
     rows.update_last_row({{"state", stream.is_streaming ? "streaming" : "startup"},
-                          {"sent_lsn", make_nonzero(stream.sent_lsn.load())},
-                          {"write_lsn", make_nonzero(stream.write_lsn.load())},
-                          {"flush_lsn", make_nonzero(stream.flush_lsn.load())},
-                          {"replay_lsn", make_nonzero(stream.replay_lsn.load())},
+                          {"sent_lsn", make_lsn(rows, stream.sent_lsn.load())},
+                          {"write_lsn", make_lsn(rows, stream.write_lsn.load())},
+                          {"flush_lsn", make_lsn(rows, stream.flush_lsn.load())},
+                          {"replay_lsn", make_lsn(rows, stream.replay_lsn.load())},
                           {"write_lag", make_lag(stream.write_lag)},
                           {"flush_lag", make_lag(stream.flush_lag)},
                           {"replay_lag", make_lag(stream.replay_lag)},
@@ -114,13 +117,13 @@ void add_receiver_row(const Catalog&, RowBuilder& rows) {
   const wal::Wal& wal = get_node(rows).get_wal();
   const Lsn flush_lsn = wal.get_flush_watermark().get_lsn();
   rows.update_last_row({{"status", stream.start_time != 0 ? "streaming" : "starting"},
-                        {"receive_start_lsn", make_nonzero(stream.start_lsn)},
-                        {"written_lsn", wal.get_insert_watermark().get_lsn()},
-                        {"flushed_lsn", flush_lsn},
+                        {"receive_start_lsn", make_lsn(rows, stream.start_lsn)},
+                        {"written_lsn", make_lsn(rows, wal.get_insert_watermark().get_lsn())},
+                        {"flushed_lsn", make_lsn(rows, flush_lsn)},
                         {"last_msg_send_time",
                          make_nonzero(stream.message_time)},  // A message has no time of its own.
                         {"last_msg_receipt_time", make_nonzero(stream.message_time)},
-                        {"latest_end_lsn", make_nonzero(stream.end_lsn)},
+                        {"latest_end_lsn", make_lsn(rows, stream.end_lsn)},
                         {"latest_end_time", make_nonzero(stream.end_time)},
                         {"sender_host", address.host},
                         {"sender_port", address.port},
@@ -154,7 +157,7 @@ void add_segment_rows(const Catalog&, RowBuilder& rows) {
 void add_checkpoint_row(const Catalog&, RowBuilder& rows) {
   const node::Directory& directory = get_node(rows).get_directory();
   runtime::run_blocking([&] {
-    const Lsn redo_lsn = directory.load_checkpoint().redo_lsn;
+    const Value redo_lsn = make_lsn(rows, directory.load_checkpoint().redo_lsn);
     rows.add_row({{"checkpoint_lsn", redo_lsn}, {"redo_lsn", redo_lsn}});
   });
 }

@@ -81,7 +81,8 @@ std::string_view wait_for_lsn(node::Node& node, const WaitRequest& request) {
   const auto fail = [&](std::string_view status, auto state, std::string_view reason) {
     if (request.should_throw) {
       throw Error(state, "{}: target LSN {} is after the current LSN {}", reason,
-                  format_lsn(request.target_lsn), format_lsn(watermark.get_lsn()));
+                  format_lsn(request.target_lsn),
+                  format_lsn(node.get_wal().get_client_lsn(watermark.get_lsn())));
     }
     return status;
   };
@@ -92,7 +93,10 @@ std::string_view wait_for_lsn(node::Node& node, const WaitRequest& request) {
       throw Error(sql_state::kObjectNotInPrerequisiteState, "recovery is in progress")
           .with_hint("Use MODE 'standby_flush' on a standby.");
     }
-    if (watermark.get_lsn() >= request.target_lsn) {
+    // Read first: the WAL up to there has the jumps that precede it.
+    const Lsn current_lsn = watermark.get_lsn();
+    const Lsn target_lsn = node.get_wal().get_wal_position(request.target_lsn);
+    if (current_lsn >= target_lsn) {
       return "success";
     }
     if (request.mode != WaitMode::kPrimaryFlush && is_primary) {
@@ -102,8 +106,7 @@ std::string_view wait_for_lsn(node::Node& node, const WaitRequest& request) {
     if (get_monotonic_time() >= request.deadline) {
       return fail("timeout", sql_state::kQueryCanceled, "timed out while waiting");
     }
-    watermark.wait_for(request.target_lsn,
-                       std::min(request.deadline, make_deadline(kRoleCheckInterval)));
+    watermark.wait_for(target_lsn, std::min(request.deadline, make_deadline(kRoleCheckInterval)));
   }
 }
 
