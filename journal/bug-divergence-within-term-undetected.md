@@ -14,7 +14,6 @@
 - **Cost:** a format and protocol change. A primary that continues its term from a memory snapshot keeps its
   nonce.
 
-Open: below cluster version 3, such logs still pass for equal. At version 3, the author of the test for that (a
-model) found that the node is a standby, and serves its own rows, until its first stream has compared the logs.
-It then reports the conflict. No fix was tried. `test_standby_with_a_diverged_log_serves_no_rows` in
-`tests/known_issues/test_open_mixed_cluster_bugs.py` shows both.
+The author of a test for that (a model) found that the node was a standby, and served its own rows, until its first
+stream had compared the logs. A heartbeat already has the primary's term history with the nonces, so the node now
+compares those before it follows a primary. Test: `tests/integration/test_divergence.py`.

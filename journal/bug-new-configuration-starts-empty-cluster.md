@@ -11,6 +11,8 @@
   `tests/integration/test_recovery_procedures.py`, and
   `test_new_configuration_without_its_data_and_marker_starts_no_cluster` in
   `tests/integration/test_operator_mistakes.py`.
+- **Later:** the cluster's subdirectory in `wal_archive_directory` also counts as a marker, because it is on other
+  storage (`test_new_configuration_of_an_archived_cluster_starts_no_cluster`).
 - **What no fix can cover:** new output of `cluster init`, or an unused copy or a self-written file under a day
   old, on hosts that all lack their data. Those are exactly the inputs of a real first start, which must create
   a cluster. A mandatory option would only be one more such input, which automation would pass each time. New

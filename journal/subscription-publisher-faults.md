@@ -38,8 +38,9 @@ them. Stopping at every such warning would block each subscription that adds a n
 backlog. The progress therefore lists the publications that existed at its LSN. A warning is harmless if it names
 another one, none of the listed ones was removed, and the stream has not reached the position of the connection.
 
-That position is known only from the preceding message. A publication that is dropped right after it was added,
-with no message in between, is thus still tolerated. A translated warning with other quotation marks always stops
+That position is known only from the preceding message, so a publication that was dropped right after it was added,
+or during the copy of its tables, was tolerated too. The progress now has the OID that the worker first saw, and a
+warning is harmless only if a second connection still finds that OID. A translated warning with other quotation marks always stops
 the subscription.
 
 An error between two source transactions used to discard the open batch. With a lasting error, the changes just

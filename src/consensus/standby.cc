@@ -100,8 +100,12 @@ bool Consensus::try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat
     mismatched_term_ = heartbeat.term;
   }
   // The primary's own term is still growing, so no record of that term diverges.
-  const Lsn common_end_lsn =
-      environment_.get_term_history().find_common_end(end_lsn, primary_history_, kMaxLsn);
+  const wal::TermHistory history = environment_.get_term_history();
+  const Lsn common_end_lsn = history.find_common_end(end_lsn, primary_history_, kMaxLsn);
+  // The stream would find that too, but only after this node has begun to serve its rows.
+  if (history.has_different_nonce(primary_history_, common_end_lsn)) {
+    mismatched_term_ = heartbeat.term;
+  }
   if (const auto conflict = find_conflict(primary_history_, common_end_lsn)) {
     enter_conflict(*conflict);
     return false;

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <ctime>
 
+#include "archive/archive_file.h"
 #include "node/initialization_marker.h"
 
 namespace walshift::server {
@@ -27,6 +28,12 @@ bool has_creation_expired(const Path& configuration_path) {
     creation_time = status.st_mtime;
   }
   return creation_time < std::time(nullptr) - kCreationTimeout.count();
+}
+
+bool has_archived_wal(const Path& archive_directory, uint64_t system_identifier) {
+  std::error_code error;
+  return !archive_directory.empty() &&
+         exists(archive::get_cluster_directory(archive_directory, system_identifier), error);
 }
 
 Error make_missing_data_error(const Path& data_directory) {

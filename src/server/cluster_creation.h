@@ -18,6 +18,9 @@ bool is_cluster_initialized(const Path& configuration_path);
 // unmarked copy of one that has run than a new one.
 bool has_creation_expired(const Path& configuration_path);
 
+// Returns whether the cluster has written to `archive_directory`, which may be empty for none.
+bool has_archived_wal(const Path& archive_directory, uint64_t system_identifier);
+
 // Returns the error for a cluster that may not be created, and of which no node has data.
 Error make_missing_data_error(const Path& data_directory);
 

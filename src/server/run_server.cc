@@ -101,7 +101,9 @@ void configure_cluster_creation(const Path& configuration_path, bool creates_clu
     options.initialization_marker_path = node::get_initialization_marker_path(configuration_path);
   }
   options.can_create_cluster =
-      (creates_cluster || (can_write_marker && !has_creation_expired(configuration_path))) &&
+      (creates_cluster || (can_write_marker && !has_creation_expired(configuration_path) &&
+                           !has_archived_wal(options.disk.archive_directory,
+                                             options.replication.system_identifier))) &&
       !is_cluster_initialized(configuration_path);
   if (!options.can_create_cluster && options.replication.members.size() == 1 &&
       !node::has_data(options.directory)) {

@@ -28,6 +28,12 @@ uint64_t TermHistory::get_nonce_at(Lsn end_lsn) const {
   return next == nonces_.begin() ? 0 : std::prev(next)->second;
 }
 
+bool TermHistory::has_different_nonce(const TermHistory& other, Lsn end_lsn) const {
+  const auto [nonce, other_nonce] = std::ranges::mismatch(nonces_, other.nonces_);
+  return nonce != nonces_.end() && other_nonce != other.nonces_.end() &&
+         std::max(nonce->first, other_nonce->first) < end_lsn;
+}
+
 FormatVersion TermHistory::get_cluster_version(Lsn end_lsn) const {
   const auto next =
       std::ranges::lower_bound(cluster_versions_, std::pair(end_lsn, FormatVersion{}));

@@ -60,6 +60,9 @@ class TermHistory {
   // differs between two primaries of one term, which exist after a return to older disks.
   uint64_t get_nonce_at(Lsn end_lsn) const;
 
+  // Returns true if a record before `end_lsn` has another nonce in `other`.
+  bool has_different_nonce(const TermHistory& other, Lsn end_lsn) const;
+
   // Returns the cluster version of the log prefix that ends at `end_lsn`.
   FormatVersion get_cluster_version(Lsn end_lsn = kMaxLsn) const;
 

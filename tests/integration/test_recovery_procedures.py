@@ -12,6 +12,7 @@ import pytest
 
 from harness.cluster import Cluster
 from harness.system import run_command, wait_until
+from tests.integration.archive_support import wait_for_archive
 from tests.integration.node_support import (flip_bit, remove_parity, suspend_statistics,
                                             write_stable_table_file)
 from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
@@ -249,6 +250,18 @@ def test_old_configuration_without_data_starts_no_cluster(node, is_generated):
             node.cluster.get_primary()
         finally:
             process.terminate()
+
+
+def test_new_configuration_of_an_archived_cluster_starts_no_cluster(start_cluster, tmp_path):
+    [node] = start_cluster(1, {"wal_archive_directory": str(tmp_path)}).nodes
+    wait_for_archive(node)
+    node.stop()
+    shutil.rmtree(node.directory)
+    node.remove_witness()
+    node.directory.with_suffix(".initialized").unlink()
+    node.directory.with_name("created_at").write_text(f"{int(time.time())}\n")
+    command = [node.cluster.binary, "serve", "--config", node.directory.with_suffix(".toml")]
+    assert "Mount the volume" in run_command(*command, check=False, timeout=20).stderr
 
 
 def reset_to_old_configuration(cluster):

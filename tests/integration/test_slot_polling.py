@@ -109,7 +109,6 @@ def test_rows_in_a_cursor_or_an_open_write_are_not_consumed(node, first_statemen
     ([f"{DECLARE} ORDER BY lsn", "FETCH 5 changes", "CLOSE changes"], [1, 2]),
     ([DECLARE, "FETCH 5 changes", "COMMIT"], [1, 2]),
     ([DECLARE, "FETCH 5 changes", "FETCH 1 changes"], []),
-    ([DECLARE, "MOVE 6 changes"], []),
     ([DECLARE, "FETCH 1 changes", f"FETCH ALL changes; {FAIL}"], [1, 2]),
 ])
 def test_only_fetched_or_committed_rows_are_consumed(shared_node, statements, expected_ids):
@@ -121,6 +120,19 @@ def test_only_fetched_or_committed_rows_are_consumed(shared_node, statements, ex
             assert capture_sql_state(connection, statement) == (
                 "22012" if FAIL in statement else SUCCESS)
         assert peek_item_ids(shared_node, "orders") == expected_ids
+
+
+@pytest.mark.parametrize("statement", ["MOVE 1 changes", "MOVE ALL changes"])
+def test_move_discards_no_change(shared_node, statement):
+    shared_node.execute("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots")
+    shared_node.execute("DROP TABLE IF EXISTS items")
+    create_backlog(shared_node)
+    with shared_node.connect() as connection:
+        connection.execute(f"BEGIN; {DECLARE}; FETCH 1 changes")
+        assert capture_sql_state(connection, statement) == "0A000"
+        connection.execute("COMMIT")
+        connection.execute(f"BEGIN; {DECLARE.replace('get', 'peek')}; {statement}; COMMIT")
+    assert peek_item_ids(shared_node, "orders") == [1, 2]
 
 
 def test_cursor_returns_each_row_once(node):

@@ -657,6 +657,21 @@ def test_new_publication_can_be_added_during_a_backlog_but_replaces_none(walshif
         link.wait_for_error('publication "others"')
 
 
+def test_added_publication_that_is_created_again_loses_no_change(walshift, shared_node):
+    for link in generate_link(walshift, shared_node):
+        link.execute_on_both("CREATE TABLE details (id int PRIMARY KEY)")
+        link.subscribe("TABLE items")
+        link.assert_equal_rows()
+        create = "CREATE PUBLICATION others FOR TABLE details"
+        link.publisher.execute(create)
+        with hold_injection_point(shared_node, "subscription_before_copy_commit") as wait_for_hits:
+            link.alter_subscription("ADD PUBLICATION others")
+            wait_for_hits()
+            for statement in ["DROP PUBLICATION others", "INSERT INTO details VALUES (1)", create]:
+                link.publisher.execute(statement)
+        link.wait_for_error('publication "others"')
+
+
 def test_denied_copy_disables_the_subscription(postgres_link):
     link = postgres_link
     link.publisher.execute("CREATE ROLE reader LOGIN REPLICATION PASSWORD 'secret'; "

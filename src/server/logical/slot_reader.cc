@@ -65,7 +65,8 @@ decoding::DecoderEnvironment make_environment(Session& session, const slot::Slot
           .store = &session.get_node().get_database().get_store(),
           .is_cluster_slot = slot.scope == slot::Scope::kCluster,
           .slot_start_lsn = slot.start_lsn,
-          .client_lsn_offset = session.get_node().get_wal().get_lsn_jumps().get_offset_at(slot.confirmed_lsn),
+          .client_lsn_offset =
+              session.get_node().get_wal().get_lsn_jumps().get_offset_at(slot.confirmed_lsn),
           .shard = slot.shard,
           .has_ddl_messages = slot.has_ddl_messages,
           .message_format_id = message_format_id,

@@ -5,26 +5,51 @@
 #include "common/error.h"
 
 namespace walshift::server {
+namespace {
+
+std::map<std::string, std::string> read_publication_oids(Publisher& publisher) {
+  std::map<std::string, std::string> oids;
+  for (const auto& row : publisher.execute_query("SELECT pubname, oid FROM pg_publication", 2)) {
+    oids[row[0]] = row[1];
+  }
+  return oids;
+}
+
+}  // namespace
+
+void record_added_publications(Publisher& publisher, const Subscription& subscription,
+                               SubscriptionProgress& progress) {
+  const auto first_oids = std::exchange(progress.added_publication_oids, {});
+  for (const std::string& name : subscription.publications) {
+    if (!absl::c_linear_search(progress.publications, name)) {
+      progress.added_publication_oids[name] =
+          first_oids.contains(name) ? first_oids.at(name) : read_publication_oids(publisher)[name];
+    }
+  }
+}
 
 PublicationGuard::PublicationGuard(const Subscription& subscription,
                                    const SubscriptionProgress& progress, Lsn current_lsn)
-    : publications_(subscription.publications), current_lsn_(current_lsn) {
+    : subscription_(subscription), current_lsn_(current_lsn) {
   // A publication that replaces another must deliver the changes that are still due for that one.
   if (absl::c_all_of(progress.publications, [&](const std::string& name) {
-        return absl::c_linear_search(publications_, name);
+        return absl::c_linear_search(subscription.publications, name);
       })) {
-    absl::c_copy_if(publications_, std::back_inserter(added_publications_),
-                    [&](const std::string& name) {
-                      return !absl::c_linear_search(progress.publications, name);
-                    });
+    added_publication_oids_ = progress.added_publication_oids;
   }
 }
 
 void PublicationGuard::check_warning(std::string_view warning, Lsn received_lsn) const {
-  if (received_lsn >= current_lsn_ ||
-      absl::c_none_of(added_publications_, [&](const std::string& name) {
-        return warning.find('"' + name + '"') != std::string_view::npos;
-      })) {
+  // A warning has no LSN. It precedes the publication's creation if that was never dropped.
+  const auto precedes_creation = [&](const auto& entry) {
+    const auto& [name, oid] = entry;
+    if (warning.find('"' + name + '"') == std::string_view::npos) {
+      return false;
+    }
+    Publisher publisher(subscription_.connection_string, subscription_.name);
+    return read_publication_oids(publisher)[name] == oid;
+  };
+  if (received_lsn >= current_lsn_ || absl::c_none_of(added_publication_oids_, precedes_creation)) {
     throw Error(sql_state::kObjectNotInPrerequisiteState, "the publisher would omit changes: {}",
                 warning)
         .with_hint(
@@ -35,7 +60,8 @@ void PublicationGuard::check_warning(std::string_view warning, Lsn received_lsn)
 
 void PublicationGuard::update_progress(SubscriptionProgress& progress) const {
   if (progress.lsn >= current_lsn_) {
-    progress.publications = publications_;
+    progress.publications = subscription_.publications;
+    progress.added_publication_oids.clear();
   }
 }
 

@@ -52,10 +52,12 @@ struct SubscriptionProgress {
   Lsn timeline_start_lsn = kInvalidLsn;
   bool is_publisher_standby = false;
   std::vector<std::string> publications;  // Those of the subscription that existed at `lsn`.
+  // The publisher's OIDs of the others, when a worker first saw them.
+  std::map<std::string, std::string> added_publication_oids;
 
   auto get_fields() {
     return std::tie(lsn, publisher_identifier, timeline_id, timeline_start_lsn,
-                    is_publisher_standby, publications);
+                    is_publisher_standby, publications, added_publication_oids);
   }
 };
 

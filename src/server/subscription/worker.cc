@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "node/node.h"
+#include "server/subscription/publication_guard.h"
 #include "server/subscription/publisher_history.h"
 #include "server/subscription/stream_applier.h"
 #include "server/subscription/table_copy.h"
@@ -58,6 +59,7 @@ void run_attempt(const WorkerContext& context, bool& is_copying) {
   const Publisher::Identity identity = publisher.read_identity();
   check_publisher_history(publisher, identity, subscription.slot_name, tables, progress);
   check_publications_exist(publisher, subscription.publications);
+  record_added_publications(publisher, subscription, progress);
   context.monitor.update_status([](SubscriptionStatus& status) { status.is_running = true; });
   if (!is_copying) {
     apply_stream(context, publisher, tables, std::move(progress), identity.end_lsn);

@@ -83,6 +83,12 @@ CursorPtr execute_fetch(Session& session, const NodePtr& statement) {
   if (!(*statement)["ismove"]) {
     return std::make_unique<FetchCursor>(session, std::move(portal), max_row_count);
   }
+  if (const sql::PlanPtr& plan = portal->get_statement().get_plan();
+      plan != nullptr && plan->returns_consumed_changes()) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "MOVE on a cursor that consumes a replication slot is not supported")
+        .with_hint("Fetch the rows, or skip changes with pg_replication_slot_advance.");
+  }
   int64_t row_count = 0;
   while (row_count < max_row_count && portal->fetch_row()) {
     ++row_count;

@@ -1,24 +1,17 @@
 """A node whose log has diverged within a term."""
 
-import contextlib
 import shutil
 
 import psycopg
 import pytest
 
 from harness.system import run_command, wait_until
-from tests.conftest import run_cluster
 from tests.integration.test_history_loss import replace_directory
-from tests.known_issues.support import (FIRST_LSN, check_result, launch_node, mark_open_bug,
-                                        poll_condition)
+from tests.known_issues.support import FIRST_LSN, launch_node, poll_condition
 
 
-@mark_open_bug("divergence-within-term-undetected", is_race=True)
-def test_standby_with_a_diverged_log_serves_no_rows(walshift_binary, stack, tmp_path):
-    """All machines return to a snapshot, and later one of them gets its original disk back.
-
-    That node serves its rows only until it has compared the logs.
-    """
+def test_standby_with_a_diverged_log_serves_no_rows(walshift_binary, start_cluster, tmp_path):
+    """All machines return to a snapshot, and later one of them gets its original disk back."""
     def copy_directories(name):
         cluster.kill()
         for node in cluster.nodes:
@@ -48,7 +41,7 @@ def test_standby_with_a_diverged_log_serves_no_rows(walshift_binary, stack, tmp_
             cluster.get_primary().execute("INSERT INTO orders VALUES (%s, %s)", row)
         cluster.wait_for_replay()
 
-    cluster = stack.enter_context(run_cluster(walshift_binary, 3, None))
+    cluster = start_cluster(3)
     cluster.get_primary().execute("CREATE TABLE orders (id int PRIMARY KEY, note text)")
     cluster.wait_for_replay()
     copy_directories("snapshot")
@@ -57,8 +50,14 @@ def test_standby_with_a_diverged_log_serves_no_rows(walshift_binary, stack, tmp_
     run_from_snapshot("new")
     standby = cluster.get_standbys()[-1]
     standby.kill()
-    launch_copy(standby, "original")  # Trigger.
-    wait_until(lambda: "history_conflict" in str(status := standby.get_status())
-               or status["role"] == "standby", "the end of recovery")
-    with contextlib.suppress(psycopg.OperationalError):
-        check_result(standby.fetch_value("SELECT note FROM orders WHERE id = 1"), "new", "old")
+    launch_copy(standby, "original")
+
+    def has_conflict():
+        status = standby.get_status()
+        assert status["role"] != "standby"
+        return "history_conflict" in str(status)
+
+    wait_until(has_conflict, "the conflict")
+    with pytest.raises(psycopg.OperationalError, match="starting up"):
+        standby.execute("TABLE orders")
+    assert "upstream is" not in standby.read_log().rpartition("recovery starts at")[2]
