@@ -14,7 +14,7 @@ from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, SUCCESS, ca
                                             create_slot, get_slot_column, insert_items, open_stream,
                                             peek_item_ids)
 from tests.known_issues.support import (check_result, list_open_bugs, mark_open_bug, poll_condition,
-                                        poll_response, try_remove_first_segment, write_filler)
+                                        poll_response, try_remove_first_segment)
 
 GET_CHANGES = "SELECT data FROM pg_logical_slot_get_changes('orders', NULL, NULL)"
 
