@@ -79,9 +79,6 @@ class EventLoop::Coroutine final : public Task, private Job {
 
   bool is_coroutine() const override { return true; }
 
-  // A long transaction loses its precedence.
-  void set_open(bool is_open) { open_step_count_ = is_open ? 32 : 0; }
-
   void schedule(bool is_urgent) { scheduler_->submit_job(make_ready_job(is_urgent)); }
 
  private:
@@ -95,8 +92,7 @@ class EventLoop::Coroutine final : public Task, private Job {
 
   ReadyJob make_ready_job(bool is_urgent) {
     const WorkloadClass workload_class = get_effective_class();
-    return {this, workload_class, is_urgent && workload_class == WorkloadClass::kTransaction,
-            open_step_count_ > 0};
+    return {this, workload_class, is_urgent && workload_class == WorkloadClass::kTransaction};
   }
 
   void suspend(Suspension suspension) {
@@ -111,7 +107,6 @@ class EventLoop::Coroutine final : public Task, private Job {
       fiber_.prefetch_stack();
     }
     is_batched_ = is_batched;
-    open_step_count_ -= open_step_count_ > 0 && suspension_ == Suspension::kPark ? 1 : 0;
     set_current(this);
     const bool is_suspended = fiber_.resume();
     set_current(nullptr);
@@ -133,19 +128,12 @@ class EventLoop::Coroutine final : public Task, private Job {
   std::atomic<Status> status_ = Status::kRunning;
   Suspension suspension_ = Suspension::kYield;
   bool is_batched_ = false;
-  uint8_t open_step_count_ = 0;
   const std::shared_ptr<Scheduler> scheduler_;
   EventLoop& loop_;
   Fiber fiber_;
   std::function<void()> prefetch_state_;
   Scheduler::Timer timer_{*this};
 };
-
-void EventLoop::set_transaction_open(bool is_open) {
-  if (Task& task = Task::get_current(); task.is_coroutine()) {
-    static_cast<Coroutine&>(task).set_open(is_open);
-  }
-}
 
 EventLoop::EventLoop(std::string thread_name)
     : scheduler_(std::make_shared<Scheduler>(std::move(thread_name))) {}

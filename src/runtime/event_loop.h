@@ -44,9 +44,6 @@ class EventLoop {
 
   std::shared_ptr<Poller> get_poller() const;
 
-  // While it is set, the current coroutine precedes those that would begin a transaction.
-  static void set_transaction_open(bool is_open);
-
  private:
   class Coroutine;
 

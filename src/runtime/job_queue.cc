@@ -18,16 +18,13 @@ void JobQueue::push_job(const ReadyJob& ready_job) {
   if (ready_job.workload_class != WorkloadClass::kTransaction) [[unlikely]] {
     get_limited_queue(ready_job.workload_class).jobs.push_back(ready_job.job);
   } else {
-    (ready_job.is_urgent ? urgent_jobs_
-     : ready_job.is_open ? open_jobs_
-                         : transaction_jobs_)
-        .push_back(ready_job.job);
+    (ready_job.is_urgent ? urgent_jobs_ : transaction_jobs_).push_back(ready_job.job);
   }
 }
 
 void JobQueue::return_transaction(Job& job) {
   ++size_;
-  open_jobs_.push_front(&job);
+  transaction_jobs_.push_front(&job);
 }
 
 void JobQueue::promote_job(Job& job) {
@@ -40,24 +37,19 @@ ReadyJob JobQueue::pop_job(TimePoint now) {
   if (has_urgent_job()) {
     return {&pop_front(urgent_jobs_), WorkloadClass::kTransaction, /*is_urgent=*/true};
   }
-  if (size_ > get_transaction_count()) {
+  if (size_ > transaction_jobs_.size()) {
     const bool is_stream_first =
         background_.jobs.empty() ||
         (!streams_.jobs.empty() && streams_.priority_time <= background_.priority_time);
     LimitedQueue& queue = is_stream_first ? streams_ : background_;
-    if (get_transaction_count() == 0 || queue.priority_time <= now) {
+    if (transaction_jobs_.empty() || queue.priority_time <= now) {
       return {&pop_front(queue.jobs), queue.workload_class};
     }
   }
   return {&pop_transaction()};
 }
 
-Job& JobQueue::pop_transaction() {
-  constexpr size_t kMaxOpenRunLength = 16;  // So that new transactions cannot starve.
-  const bool is_open = !open_jobs_.empty() &&
-                       (transaction_jobs_.empty() || ++open_pop_count_ % kMaxOpenRunLength != 0);
-  return pop_front(is_open ? open_jobs_ : transaction_jobs_);
-}
+Job& JobQueue::pop_transaction() { return pop_front(transaction_jobs_); }
 
 Job& JobQueue::pop_front(std::deque<Job*>& jobs) {
   Job& job = *jobs.front();

@@ -14,22 +14,18 @@ struct ReadyJob {
   Job* job;
   WorkloadClass workload_class = WorkloadClass::kTransaction;
   bool is_urgent = false;  // Only the transaction class has urgent jobs.
-  bool is_open = false;    // It continues an open transaction.
 };
 
 // The ready jobs of a Scheduler, and the policy that orders them. Not thread-safe.
 //
 // Urgent jobs come first. The stream and background classes each precede the other transactions
 // while they have used less than their share of the threads' time, and follow them otherwise. So no
-// class starves, and no thread idles beside a ready job. Within a class the order is FIFO, except
-// that open transactions precede new ones.
+// class starves, and no thread idles beside a ready job. Within a class the order is FIFO.
 class JobQueue {
  public:
   size_t get_size() const { return size_; }
   bool has_urgent_job() const { return !urgent_jobs_.empty(); }
-  size_t get_transaction_count() const {
-    return open_jobs_.size() + transaction_jobs_.size();
-  }  // Without the urgent.
+  size_t get_transaction_count() const { return transaction_jobs_.size(); }  // Without the urgent.
 
   void push_job(const ReadyJob& ready_job);
   // For a job of pop_transaction that has not started.
@@ -62,8 +58,6 @@ class JobQueue {
 
   size_t size_ = 0;
   std::deque<Job*> urgent_jobs_;
-  std::deque<Job*> open_jobs_;
-  size_t open_pop_count_ = 0;
   std::deque<Job*> transaction_jobs_;
   LimitedQueue streams_{.workload_class = WorkloadClass::kStream, .share_divisor = 4};
   LimitedQueue background_{.workload_class = WorkloadClass::kBackground, .share_divisor = 8};

@@ -4,7 +4,6 @@
 
 #include "common/activity_counters.h"
 #include "node/node.h"
-#include "runtime/event_loop.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "server/session/time_accounting.h"
@@ -156,7 +155,6 @@ void TransactionBlock::mark_multiple_statements() {
 void TransactionBlock::begin() {
   get_transaction();
   state_ = State::kExplicit;
-  runtime::EventLoop::set_transaction_open(true);
 }
 
 // An interrupt derives from no row, and no second one would end the wait.
@@ -233,7 +231,6 @@ void TransactionBlock::end_transaction(bool is_committed) {
   transaction_.reset();
   published_snapshot_.reset();
   session_.get_status().task->set_urgent(false);
-  runtime::EventLoop::set_transaction_open(false);
   session_.get_request_memory().end_transaction();
   savepoints_ = std::vector<NamedSavepoint>();
   session_.get_deferred_checks() = {};
