@@ -59,6 +59,8 @@ primary was killed. Three alternating runs, at load averages of 41-65:
 | Before | 2.4, 4.4, 6.0 | 33, 67, 108 | 45,300, 66,300, 75,300 |
 | With admission | 0.84, 0.42, 0.26 | 3.3, 2.5, 1.2 | 36,800, 34,300, 30,000 |
 
+Twice the limit was tried again with [faster replay](parallel-replay.md), and rejected.
+
 ## What remains
 
 An order still waits for one whole batch, so its p99.9 is 1.1-4.6 times the control's. Only applying a record in parts, or on

@@ -18,7 +18,7 @@ using StandbyLagSource = std::function<Duration()>;
 class ReplayAdmission {
  public:
   // A unit of cost is about one key, or 0.4-0.7 µs of replay.
-  static constexpr size_t kMaxUnappliedCost = 32768;
+  static constexpr size_t kMaxUnappliedCost = 16384;
   static constexpr Duration kMaxStandbyLag = 100ms;
   // A write waits at most this long per unit after the previous admission, so that none starves.
   static constexpr Duration kTimeoutPerCost = 50us;
