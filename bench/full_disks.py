@@ -12,6 +12,7 @@ import os
 import shutil
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -92,6 +93,23 @@ def watch_nodes(cluster: Cluster) -> Iterator[None]:
         print_progress(f"The least available space was {min(available_sizes) / 1e6:,.0f} MB")
 
 
+@contextlib.contextmanager
+def slow_down_standby(cluster: Cluster, pause_percent: int) -> Iterator[None]:
+    """Pauses a local standby for `pause_percent` of each half second."""
+    if not pause_percent:
+        yield
+        return
+    standby, pause_seconds = cluster.get_standbys()[0], pause_percent / 200
+
+    def pause_standby() -> None:
+        standby.pause()
+        time.sleep(pause_seconds)
+        standby.resume()
+
+    with run_periodically(pause_standby, 0.5 - pause_seconds):
+        yield
+
+
 def load_parcels(cluster: Cluster, target_size: int) -> int:
     """Returns the number of parcels."""
     primary, first_ids = cluster.get_primary(), itertools.count(3, BATCH_ROW_COUNT)
@@ -140,7 +158,7 @@ def run_orders(cluster: Cluster, parcel_count: int, options: argparse.Namespace)
 
 
 def run_benchmark(cluster: Cluster, options: argparse.Namespace) -> None:
-    with watch_nodes(cluster):
+    with watch_nodes(cluster), slow_down_standby(cluster, options.pause_percent):
         parcel_count = load_parcels(cluster, options.disk_mb * options.fill_percent * 10**4)
     with watch_nodes(cluster):
         max_latency_ms = run_orders(cluster, parcel_count, options) if options.seconds else 0
@@ -158,6 +176,8 @@ def main() -> None:
     parser.add_argument("--data-directory", type=Path, help="that of a running, empty cluster")
     add_count_option(parser, "--disk-mb", 2400, "the size of each disk")
     add_count_option(parser, "--fill-percent", 58, "the share of it that the parcels take")
+    add_count_option(parser, "--pause-percent", 0,
+                     "the share of the load for which one local standby is paused", minimum=0)
     add_count_option(parser, "--seconds", 0, "duration of the order traffic", minimum=0)
     add_count_option(parser, "--rate", 20_000, "order transactions per second")
     add_count_option(parser, "--sessions", 200, "pgbench sessions")

@@ -51,7 +51,10 @@ Backlog read_backlog(rocksdb::DB& database, uint64_t memtable_size, uint64_t cyc
   return {.memtable_count = static_cast<double>(immutable_count) + std::min(active_fraction, 0.99),
           .level_0_file_count = read_property(database, Properties::kNumFilesAtLevelPrefix + "0"),
           .compaction_size = read_property(database, Properties::kEstimatePendingCompactionBytes),
-          .cycle_size = cycle_size};
+          .cycle_size = cycle_size,
+          .base_level_file_count = read_property(
+              database, Properties::kNumFilesAtLevelPrefix +
+                            std::to_string(read_property(database, Properties::kBaseLevel)))};
 }
 
 // VersionStorageInfo::EstimateCompactionBytesNeeded counts level 0 and the base level, and assumes

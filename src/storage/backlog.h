@@ -30,6 +30,7 @@ struct Backlog {
   uint64_t compaction_size = 0;  // RocksDB's estimate of the bytes that are due for rewriting.
   uint64_t cycle_size = 1;       // See estimate_cycle_size.
   bool is_urgent = false;        // See WritePacer::set_urgent.
+  uint64_t base_level_file_count = 0;  // Of the level that level 0 is compacted into.
 };
 
 // Takes the mutex of `database`.

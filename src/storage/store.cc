@@ -486,11 +486,15 @@ uint64_t Store::get_unflushed_size() const {
 
 uint64_t Store::get_table_size() const { return file_manager_->GetTotalSize(); }
 
+// It rewrites all of the base level, which grows far beyond its target while writes outrun
+// compactions. Summing the sizes of the files would hold the database's mutex.
 uint64_t Store::estimate_compaction_size() const {
-  // Level 0 is as large as the next level when it is due, and that level grows with its backlog.
-  const uint64_t file_count =
-      std::max<uint64_t>(get_backlog().level_0_file_count, kLevel0CompactionFileCount);
-  return std::min(get_table_size(), 2 * base_level_size_ * file_count / kLevel0CompactionFileCount);
+  const Backlog backlog = get_backlog();
+  const uint64_t routine_size = 2 * base_level_size_;
+  const uint64_t file_count = (2 * backlog.level_0_file_count) + backlog.base_level_file_count;
+  const uint64_t size = std::clamp(file_count * (base_level_size_ / kLevel0CompactionFileCount),
+                                   routine_size, routine_size + backlog.compaction_size);
+  return std::min(size, get_table_size());
 }
 
 void Store::check_files_exist() const {
