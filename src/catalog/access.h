@@ -12,6 +12,8 @@ namespace walshift::catalog {
 struct Grant {
   Oid grantee_oid = kInvalidOid;  // kInvalidOid is PUBLIC.
   uint32_t privileges = 0;        // A bit mask.
+
+  bool operator==(const Grant&) const = default;
 };
 
 // The grants of the objects that a role creates later.
@@ -19,11 +21,11 @@ struct DefaultGrants {
   Oid oid = kInvalidOid;
   // Without a schema, `grants` replace the built-in defaults. With one, they are added.
   Oid schema_oid = kInvalidOid;
-  std::string object_kind;  // "table", "sequence" or "schema".
+  std::string object_kind;  // "table", "sequence", "function" or "schema".
   std::vector<Grant> grants;
 };
 
-// A session default from ALTER ROLE ... SET.
+// A session default from ALTER ROLE ... SET, or a function's SET clause.
 struct RoleSetting {
   std::string name;
   std::string value;

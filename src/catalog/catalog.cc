@@ -82,6 +82,8 @@ void Catalog::apply_change(const Change& change) {
     accesses_.erase_key(change.oid);
   }
   update_shared_map(enums_, change);
+  update_routines(change);
+  update_shared_map(composite_types_, change);
   update_shared_map(roles_, change);
   update_shared_map(schemas_, change);
   update_shared_map(publications_, change);
@@ -95,6 +97,29 @@ void Catalog::apply_change(const Change& change) {
     sequences_.erase_key(change.oid);
   }
   update_lookup_maps(change.oid, true);
+}
+
+void Catalog::update_routines(const Change& change) {
+  const auto update_overloads = [&](const RoutinePtr& routine, bool is_present) {
+    const auto old_overloads = find_overloads(routine->schema_oid, routine->name);
+    std::vector overloads(old_overloads.begin(), old_overloads.end());
+    std::erase(overloads, routine);
+    if (is_present) {
+      overloads.insert(std::ranges::lower_bound(overloads, routine->oid, {}, &Routine::oid),
+                       routine);
+    }
+    const std::pair name(routine->schema_oid, routine->name);
+    overloads.empty() ? overloads_by_name_.erase_key(name)
+                      : overloads_by_name_.set_value(name, std::move(overloads));
+  };
+  if (const RoutinePtr old_routine = share_routine(change.oid)) {
+    update_overloads(old_routine, false);
+    routines_.erase_key(change.oid);
+  }
+  if (const auto* routine = std::get_if<RoutinePtr>(&change.object)) {
+    update_overloads(*routine, true);
+    routines_.set_value(change.oid, *routine);
+  }
 }
 
 void Catalog::update_lookup_maps(Oid oid, bool is_present) {
@@ -129,6 +154,11 @@ void Catalog::update_lookup_maps(Oid oid, bool is_present) {
   for (const CheckConstraint& check : table->checks) {
     update_entry(relations_by_constraint_oid_, check.oid, {table});
   }
+  for (const Trigger& trigger : table->triggers) {
+    if (trigger.constraint_oid != kInvalidOid) {
+      update_entry(relations_by_constraint_oid_, trigger.constraint_oid, {table});
+    }
+  }
 }
 
 const Schema* Catalog::find_schema(Oid oid) const {
@@ -153,6 +183,16 @@ const Table* Catalog::find_table(Oid schema_oid, std::string_view name) const {
 TablePtr Catalog::share_table(Oid oid) const {
   const TablePtr* table = tables_.find_value(oid);
   return table == nullptr ? nullptr : *table;
+}
+
+RoutinePtr Catalog::share_routine(Oid oid) const {
+  const RoutinePtr* routine = routines_.find_value(oid);
+  return routine == nullptr ? nullptr : *routine;
+}
+
+std::span<const RoutinePtr> Catalog::find_overloads(Oid schema_oid, const std::string& name) const {
+  const auto* overloads = overloads_by_name_.find_value({schema_oid, name});
+  return overloads == nullptr ? std::span<const RoutinePtr>() : *overloads;
 }
 
 const Sequence* Catalog::find_sequence(Oid oid) const { return find_relation(oid).sequence; }
@@ -247,6 +287,8 @@ void Catalog::encode_objects(FormatVersion format_version, ByteWriter& writer) c
   append_objects(get_publications());
   append_objects(get_roles());
   append_objects(get_enums());
+  append_objects(get_composite_types());
+  append_objects(list_routines());
   append_objects(list_accesses());
   append_objects(list_comments());
   writer.write_varint(version_);

@@ -25,6 +25,21 @@ struct Relation {
 
   explicit operator bool() const { return table != nullptr || sequence != nullptr; }
   bool is_table() const { return table != nullptr && index == nullptr; }
+
+  // Requires a relation.
+  RelationKind get_kind() const {
+    if (sequence != nullptr) {
+      return RelationKind::kSequence;
+    }
+    return index != nullptr ? RelationKind::kIndex : table->get_kind();
+  }
+};
+
+// The table, view or composite type that defines a row type.
+struct RowType {
+  Oid schema_oid = kInvalidOid;
+  std::string_view name;
+  std::span<const Column> columns;  // Includes dropped columns, for which a value has no field.
 };
 
 // One version of all schema objects. Immutable and thread-safe. The find functions return nullptr
@@ -64,6 +79,9 @@ class Catalog final : public types::EnumResolver {
   const ObjectComments* find_comments(Oid object_oid) const;
   const Enum* find_enum(Oid oid) const;
   const Enum* find_enum(Oid schema_oid, std::string_view name) const;
+  const CompositeType* find_composite_type(Oid oid) const;
+  const CompositeType* find_composite_type(Oid schema_oid, std::string_view name) const;
+  const Routine* find_routine(Oid oid) const { return share_routine(oid).get(); }
   Relation find_relation(Oid oid) const;
   Relation find_relation(Oid schema_oid, std::string_view name) const;
 
@@ -71,8 +89,8 @@ class Catalog final : public types::EnumResolver {
   Relation resolve_relation(std::string_view schema_name, std::string_view name,
                             std::span<const std::string> search_path) const;
 
-  // Like resolve_relation, for an enum or its array type `_name`. Returns kInvalidOid if there is
-  // no match.
+  // Like resolve_relation, for an enum, a row type or an array type `_name`. Returns kInvalidOid if
+  // there is no match.
   Oid resolve_user_type(std::string_view schema_name, std::string_view name,
                         std::span<const std::string> search_path) const;
 
@@ -85,6 +103,17 @@ class Catalog final : public types::EnumResolver {
                                 std::span<const std::string> search_path = {}) const;
 
   types::Value resolve_enum_label(Oid type, std::string_view label) const override;
+  types::RowFields resolve_row_type(Oid type) const override;
+
+  // Returns nullopt unless `type` is an existing row type.
+  std::optional<RowType> find_row_type(Oid type) const;
+  // Returns the schema of a user-defined type or its array type, or kInvalidOid if there is none.
+  Oid find_type_schema(Oid type) const;
+
+  // Returns the routines of one name, in the order of their OIDs.
+  std::span<const RoutinePtr> find_overloads(Oid schema_oid, const std::string& name) const;
+  RoutinePtr share_routine(Oid oid) const;
+  bool has_routines() const { return !routines_.is_empty(); }
 
   // Returns "schema.name" with the quotes that SQL needs. The schema must exist.
   std::string format_qualified_name(Oid schema_oid, std::string_view name) const;
@@ -112,6 +141,8 @@ class Catalog final : public types::EnumResolver {
     return accesses_.list_entries();
   }
   const std::map<Oid, EnumPtr>& get_enums() const { return *enums_; }
+  const std::map<Oid, CompositeTypePtr>& get_composite_types() const { return *composite_types_; }
+  std::vector<std::pair<Oid, RoutinePtr>> list_routines() const { return routines_.list_entries(); }
   std::vector<std::pair<Oid, ObjectCommentsPtr>> list_comments() const {
     return comments_.list_entries();
   }
@@ -128,11 +159,13 @@ class Catalog final : public types::EnumResolver {
   using RelationName = std::pair<Oid, std::string_view>;
   using Schemas = std::map<Oid, SchemaPtr>;
   using Enums = std::map<Oid, EnumPtr>;
+  using CompositeTypes = std::map<Oid, CompositeTypePtr>;
   using Roles = std::map<Oid, RolePtr>;
   using Publications = std::map<Oid, PublicationPtr>;
 
   CatalogPtr create_successor(std::span<const Change> changes, uint64_t version) const;
   void apply_change(const Change& change);
+  void update_routines(const Change& change);
   // Adds or removes the lookup entries of the table or sequence `oid`, if there is one.
   void update_lookup_maps(Oid oid, bool is_present);
 
@@ -145,6 +178,9 @@ class Catalog final : public types::EnumResolver {
   PersistentMap<Oid, ObjectAccessPtr> accesses_;
   std::shared_ptr<const Enums> enums_ = std::make_shared<Enums>();
   PersistentMap<Oid, ObjectCommentsPtr> comments_;
+  std::shared_ptr<const CompositeTypes> composite_types_ = std::make_shared<CompositeTypes>();
+  PersistentMap<Oid, RoutinePtr> routines_;
+  PersistentMap<std::pair<Oid, std::string>, std::vector<RoutinePtr>> overloads_by_name_;
   PersistentMap<Oid, TablePtr> tables_;
   PersistentMap<Oid, SequencePtr> sequences_;
 

@@ -40,6 +40,16 @@ static bool is_defined(ReplicaIdentity identity, FormatVersion) {
   return false;
 }
 
+static bool is_one_of(auto enumerator, std::string_view codes) {
+  return codes.find(static_cast<char>(enumerator)) != std::string_view::npos;
+}
+
+static bool is_defined(TriggerState state, FormatVersion) { return is_one_of(state, "ODRA"); }
+static bool is_defined(ParameterMode mode, FormatVersion) { return is_one_of(mode, "iobvt"); }
+static bool is_defined(Language language, FormatVersion) { return is_one_of(language, "sp"); }
+static bool is_defined(RoutineVolatility value, FormatVersion) { return is_one_of(value, "isv"); }
+static bool is_defined(ParallelSafety value, FormatVersion) { return is_one_of(value, "sru"); }
+
 static auto get_fields(Extension& object) {
   return std::tie(object.oid, object.name, object.owner_oid);
 }
@@ -97,14 +107,26 @@ static auto get_fields(ForeignKey& object) {
 
 static auto get_fields(ViewSource& object) {
   return std::tie(object.position, object.relation_oid, object.schema_name, object.columns,
-                  object.column_names, object.used_columns, object.needs_primary_key);
+                  object.column_names, object.used_columns, object.needs_primary_key,
+                  codec::kSinceVersion4, object.is_routine);
+}
+
+static auto get_fields(Trigger& object) {
+  return std::tie(object.oid, object.name, object.routine_oid, object.type, object.columns,
+                  object.condition, object.arguments, object.state, object.constraint_oid,
+                  object.is_deferrable, object.is_initially_deferred);
+}
+
+static auto get_fields(CompositeType& object) {
+  return std::tie(object.oid, object.schema_oid, object.name, object.columns);
 }
 
 static auto get_fields(Table& object) {
   return std::tie(object.oid, object.schema_oid, object.name, object.storage_id, object.columns,
                   object.primary_key, object.indexes, object.checks, object.replica_identity,
                   object.replica_identity_index_oid, object.missing_values, object.foreign_keys,
-                  object.child_oids, object.view_query, object.view_sources);
+                  object.child_oids, object.view_query, object.view_sources, codec::kSinceVersion4,
+                  object.triggers);
 }
 
 static auto get_fields(Sequence& object) {
@@ -130,6 +152,17 @@ static auto get_fields(Publication& object) {
 
 static auto get_fields(RoleSetting& object) {
   return std::tie(object.name, object.value, object.is_for_database);
+}
+
+static auto get_fields(RoutineParameter& object) {
+  return std::tie(object.name, object.type_oid, object.mode, object.default_expression);
+}
+
+static auto get_fields(Routine& object) {
+  return std::tie(object.oid, object.schema_oid, object.name, object.parameters,
+                  object.result_type_oid, object.returns_set, object.language, object.body,
+                  object.volatility, object.is_strict, object.is_security_definer, object.settings,
+                  object.parallel_safety, object.is_leakproof, object.cost, object.row_count);
 }
 
 static auto get_fields(DefaultGrants& object) {

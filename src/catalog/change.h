@@ -7,6 +7,7 @@
 
 #include "catalog/access.h"
 #include "catalog/objects.h"
+#include "catalog/routine.h"
 #include "common/bytes.h"
 #include "common/format_version.h"
 
@@ -20,6 +21,8 @@ using EnumPtr = std::shared_ptr<const Enum>;
 using ObjectCommentsPtr = std::shared_ptr<const ObjectComments>;
 using RolePtr = std::shared_ptr<const Role>;
 using ObjectAccessPtr = std::shared_ptr<const ObjectAccess>;
+using RoutinePtr = std::shared_ptr<const Routine>;
+using CompositeTypePtr = std::shared_ptr<const CompositeType>;
 
 // Creates or replaces the object `oid`, or drops it if `object` is std::monostate. An
 // ObjectAccessPtr replaces only the owner and the grants of the object, and an ObjectCommentsPtr
@@ -27,7 +30,7 @@ using ObjectAccessPtr = std::shared_ptr<const ObjectAccess>;
 struct Change {
   Oid oid = kInvalidOid;
   std::variant<std::monostate, SchemaPtr, TablePtr, SequencePtr, PublicationPtr, RolePtr,
-               ObjectAccessPtr, EnumPtr, ObjectCommentsPtr>
+               ObjectAccessPtr, EnumPtr, ObjectCommentsPtr, RoutinePtr, CompositeTypePtr>
       object;
 };
 

@@ -100,7 +100,9 @@ bool Table::has_foreign_key_to(Oid parent_oid) const {
 
 bool Table::has_constraint(std::string_view constraint_name) const {
   const Index* index = find_index(constraint_name);
+  const Trigger* trigger = find_trigger(constraint_name);
   return (index != nullptr && index->constraint_oid != kInvalidOid) ||
+         (trigger != nullptr && trigger->constraint_oid != kInvalidOid) ||
          std::ranges::find(checks, constraint_name, &CheckConstraint::name) != checks.end() ||
          std::ranges::find(foreign_keys, constraint_name, &ForeignKey::name) != foreign_keys.end();
 }
@@ -139,6 +141,25 @@ bool Publication::includes_schema(Oid schema_oid) const {
 
 bool Publication::includes_table(const Table& table) const {
   return includes_schema(table.schema_oid) || find_table(table.oid) != nullptr;
+}
+
+std::string_view get_kind_name(RelationKind kind) {
+  switch (kind) {
+    case RelationKind::kTable:
+      return "table";
+    case RelationKind::kView:
+      return "view";
+    case RelationKind::kIndex:
+      return "index";
+    case RelationKind::kSequence:
+      return "sequence";
+  }
+  return {};
+}
+
+const Trigger* Table::find_trigger(std::string_view trigger_name) const {
+  const auto match = std::ranges::find(triggers, trigger_name, &Trigger::name);
+  return match == triggers.end() ? nullptr : &*match;
 }
 
 }  // namespace walshift::catalog

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "common/format_version.h"
 #include "common/identifiers.h"
 #include "types/collation.h"
 #include "types/key_codec.h"
@@ -136,8 +137,8 @@ struct ForeignKey {
   bool is_validated = true;  // As in CheckConstraint.
 };
 
-// What one relation name in a view's query meant when the view was defined. Through it, the stored
-// text keeps its meaning when relations or columns are renamed or added.
+// What one relation, type or function name in a view's query meant when the view was defined.
+// Through it, the stored text keeps its meaning when relations or columns are renamed or added.
 struct ViewSource {
   uint32_t position = 0;  // Of the name in Table::view_query.
   Oid relation_oid = kInvalidOid;
@@ -146,7 +147,43 @@ struct ViewSource {
   std::vector<std::string> column_names;  // Parallel to `columns`.
   std::vector<AttributeNumber> used_columns;
   bool needs_primary_key = false;  // A GROUP BY relies on it.
+  bool is_routine = false;
 };
+
+// The bits of pg_trigger.tgtype.
+namespace trigger_type {
+inline constexpr uint32_t kRow = 1 << 0;     // Otherwise it fires once per statement.
+inline constexpr uint32_t kBefore = 1 << 1;  // Otherwise it fires after the change.
+inline constexpr uint32_t kInsert = 1 << 2;
+inline constexpr uint32_t kDelete = 1 << 3;
+inline constexpr uint32_t kUpdate = 1 << 4;
+inline constexpr uint32_t kTruncate = 1 << 5;
+}  // namespace trigger_type
+
+// The values of pg_trigger.tgenabled: under which session_replication_role a trigger fires.
+enum class TriggerState : char { kOrigin = 'O', kDisabled = 'D', kReplica = 'R', kAlways = 'A' };
+
+struct Trigger {
+  Oid oid = kInvalidOid;
+  std::string name;
+  Oid routine_oid = kInvalidOid;
+  uint32_t type = 0;                     // A mask of trigger_type.
+  std::vector<AttributeNumber> columns;  // Of UPDATE OF.
+  std::string condition;                 // Of WHEN. Its columns are qualified with old or new.
+  std::vector<std::string> arguments;
+  TriggerState state = TriggerState::kOrigin;
+  Oid constraint_oid = kInvalidOid;  // Set for a constraint trigger.
+  bool is_deferrable = false;
+  bool is_initially_deferred = false;
+
+  bool has_type(uint32_t mask) const { return (type & mask) != 0; }
+};
+
+// The values of pg_class.relkind.
+enum class RelationKind : char { kTable = 'r', kView = 'v', kIndex = 'i', kSequence = 'S' };
+
+// Returns the word of error messages, such as "table".
+std::string_view get_kind_name(RelationKind kind);
 
 // The values of pg_class.relreplident.
 enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
@@ -172,7 +209,12 @@ struct Table {
   std::string view_query;
   std::vector<ViewSource> view_sources;
 
-  bool is_view() const { return !view_query.empty(); }
+  std::vector<Trigger> triggers;  // In the order of their names, in which they fire.
+
+  RelationKind get_kind() const {
+    return view_query.empty() ? RelationKind::kTable : RelationKind::kView;
+  }
+  bool is_view() const { return get_kind() == RelationKind::kView; }
 
   // Replaces `values` with one value per element of `columns`. Dropped columns are NULL, and the
   // values of `skipped_columns` are unspecified. Returns the result of types::decode_row.
@@ -192,6 +234,7 @@ struct Table {
   const Index* find_index(Oid index_oid) const;
   const Index* find_index(std::string_view index_name) const;
   const Index* find_replica_identity_index() const;
+  const Trigger* find_trigger(std::string_view trigger_name) const;
 
   // Returns the primary key, if any, followed by the secondary indexes.
   std::vector<const Index*> list_indexes() const;
@@ -233,6 +276,16 @@ struct Enum {
   std::vector<EnumLabel> labels;  // In sort order.
 
   const EnumLabel* find_label(std::string_view label_name) const;
+};
+
+// A type of CREATE TYPE ... AS (...). Like a table, it has the row type types::get_row_type(oid).
+struct CompositeType {
+  static constexpr FormatVersion kFirstVersion = kFormatVersion4;
+
+  Oid oid = kInvalidOid;
+  Oid schema_oid = kInvalidOid;
+  std::string name;
+  std::vector<Column> columns;  // Only their names, numbers and types are set.
 };
 
 struct Comment {

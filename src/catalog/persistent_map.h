@@ -27,6 +27,8 @@ class PersistentMap {
     return nullptr;
   }
 
+  bool is_empty() const { return root_ == nullptr; }
+
   void set_value(const Key& key, Value value) {
     root_ = insert_entry(root_, {key, std::move(value)});
   }

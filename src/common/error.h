@@ -20,6 +20,7 @@ enum class ErrorField : char {
   kSchema = 's',
   kTable = 't',
   kColumn = 'c',
+  kDataType = 'd',
   kConstraint = 'n',
   kRoutine = 'R',
 };
@@ -49,6 +50,20 @@ class Error : public std::exception {
   Error&& mark_fatal() && {
     is_fatal_ = true;
     return std::move(*this);
+  }
+
+  void remove_field(ErrorField field) {
+    std::erase_if(fields_, [&](const auto& entry) { return entry.first == field; });
+  }
+
+  // Returns an empty string if the error has no such field.
+  std::string_view get_field(ErrorField field) const {
+    for (const auto& [code, value] : fields_) {
+      if (code == field) {
+        return value;
+      }
+    }
+    return {};
   }
 
   SqlState get_state() const { return state_; }

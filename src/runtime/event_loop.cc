@@ -34,6 +34,8 @@ class EventLoop::Coroutine final : public Task, private Job {
         loop_(loop),
         fiber_([function = std::move(function)] { run_to_completion(function); }) {}
 
+  Fiber* get_fiber() override { return &fiber_; }
+
   void park(TimePoint deadline) override {
     HeldMutexCount::check_is_zero();
     if (status_ == Status::kRunning) {

@@ -54,7 +54,34 @@ void Fiber::prefetch_stack() const {
   }
 }
 
+// The caller's stack enters each stack directly, so that no switch spans a change of threads.
 bool Fiber::resume() {
+  while (child_ == nullptr || !child_->resume()) {
+    child_.reset();
+    if (const bool is_suspended = enter_stack(); child_ == nullptr) {
+      return is_suspended;
+    }
+  }
+  return true;
+}
+
+void Fiber::suspend() { child_ == nullptr ? leave_stack() : child_->suspend(); }
+
+void Fiber::call_on_new_stack(std::function<void()> function) {
+  if (child_ != nullptr) {
+    return child_->call_on_new_stack(std::move(function));
+  }
+  child_ = std::make_unique<Fiber>(std::move(function));
+  leave_stack();
+}
+
+size_t Fiber::get_used_stack_size() const {
+  return child_ != nullptr ? child_->get_used_stack_size()
+                           : static_cast<const char*>(callee_stack_.bottom) + callee_stack_.size -
+                                 static_cast<const char*>(__builtin_frame_address(0));
+}
+
+bool Fiber::enter_stack() {
   auto& thread_state = *reinterpret_cast<ExceptionState*>(abi::__cxa_get_globals());
   std::swap(thread_state, exception_state_);
   begin_switch(callee_stack_);
@@ -75,7 +102,7 @@ bool Fiber::resume() {
   return static_cast<bool>(callee_);
 }
 
-void Fiber::suspend() {
+void Fiber::leave_stack() {
   suspended_frame_ = static_cast<const char*>(__builtin_frame_address(0));
   begin_switch(caller_stack_);
   caller_ = std::move(caller_).resume();

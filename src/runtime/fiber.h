@@ -2,6 +2,7 @@
 
 #include <boost/context/fiber.hpp>
 #include <functional>
+#include <memory>
 
 namespace walshift::runtime {
 
@@ -20,6 +21,13 @@ class Fiber {
 
   void prefetch_stack() const;
 
+  // Called by the function. Runs `function`, which must not throw, on another stack, as a part of
+  // this fiber.
+  void call_on_new_stack(std::function<void()> function);
+
+  // Called by the function. Returns how much of its current stack is in use.
+  size_t get_used_stack_size() const;
+
  private:
   // __cxa_eh_globals in section 2.2.2 of the Itanium C++ ABI's exception handling.
   struct ExceptionState {
@@ -32,6 +40,8 @@ class Fiber {
     size_t size = 0;
   };
 
+  bool enter_stack();
+  void leave_stack();
   static void begin_switch(StackBounds target);
   static StackBounds finish_switch();
 
@@ -42,6 +52,7 @@ class Fiber {
   const char* suspended_frame_ = nullptr;
   StackBounds caller_stack_;
   void* tsan_fiber_ = nullptr;
+  std::unique_ptr<Fiber> child_;  // Set during call_on_new_stack.
 };
 
 }  // namespace walshift::runtime

@@ -16,6 +16,8 @@
 
 namespace walshift::runtime {
 
+class Fiber;
+
 class JobSubmission;
 
 // Selects which pending interrupts a wait throws.
@@ -47,6 +49,8 @@ class Task : public std::enable_shared_from_this<Task> {
   // same code one after another. Does nothing without a backlog, or for an urgent task.
   virtual void yield_to_batch() {}
   virtual bool is_coroutine() const = 0;
+  // Null for a plain thread.
+  virtual Fiber* get_fiber() { return nullptr; }
 
   // A coroutine usually resumes on another core. It then prefetches its stack and calls
   // `prefetch_state`, if that is set.

@@ -21,14 +21,31 @@ struct FormatOptions;
 
 namespace walshift::sql {
 
+class EnclosingWrite;
 class FunctionRegistry;
 class Node;
+class RoutineRunner;
 class VirtualTableRegistry;
 
 // The superuser "postgres", which always exists.
 inline constexpr Oid kInitialRoleOid = 10;
 
-enum class NoticeSeverity : uint8_t { kNotice, kWarning };
+// In the order of client_min_messages, which does not filter kInfo.
+enum class NoticeSeverity : uint8_t { kDebug, kLog, kNotice, kWarning, kInfo };
+
+// What the statement that calls a function forbids it. Each includes the previous one.
+enum class RoutineRestriction : uint8_t { kNone, kNoSchemaChange, kNoWrite };
+
+// Describes the user-defined code that encloses the running statement.
+struct NestingState {
+  uint32_t depth = 0;           // Of functions and DO blocks.
+  uint32_t function_depth = 0;  // Of functions alone.
+  uint32_t trigger_depth = 0;
+  uint16_t definer_depth = 0;  // Of SECURITY DEFINER functions, which must not choose another role.
+  uint16_t extra_stack_count = 0;
+  RoutineRestriction restriction = RoutineRestriction::kNone;
+  EnclosingWrite* write = nullptr;  // The innermost one.
+};
 
 // The session state behind currval() and lastval().
 struct SequenceValues {
@@ -80,6 +97,7 @@ class SessionContext {
   // While `owner_oid` is valid, it is the current role and settings cannot change.
   void set_acting_owner(Oid owner_oid) { acting_owner_oid_ = owner_oid; }
   bool is_acting_as_owner() const { return acting_owner_oid_ != kInvalidOid; }
+  Oid get_acting_owner() const { return acting_owner_oid_; }
   virtual const std::string& get_user_name() const = 0;
 
   virtual const std::string& get_database_name() const = 0;
@@ -92,6 +110,12 @@ class SessionContext {
 
   // Throws if the client relies on current publications, and this node's may be outdated.
   virtual void check_publications_are_current() const {}
+
+  virtual RoutineRunner& get_routine_runner() {
+    throw_unsupported("a user-defined function in a background task");
+  }
+  NestingState& get_nesting() { return nesting_; }
+  const NestingState& get_nesting() const { return nesting_; }
 
   const SequenceValues& get_sequence_values() const { return sequence_values_; }
   SequenceValues& modify_sequence_values() {
@@ -111,6 +135,7 @@ class SessionContext {
   DeferredChecks deferred_checks_;
   std::vector<const TableReader*> table_readers_;
   Oid acting_owner_oid_ = kInvalidOid;
+  NestingState nesting_;
 };
 
 }  // namespace walshift::sql

@@ -61,4 +61,10 @@ void throw_unique_violation(const catalog::Catalog& catalog, IndexEvaluator* eva
       .with_field(ErrorField::kConstraint, index.name);
 }
 
+void throw_triggered_change() {
+  throw Error(sql_state::kTriggeredDataChangeViolation,
+              "the row was already modified by an operation triggered by the current command")
+      .with_hint("Change other rows in an AFTER trigger instead of a BEFORE trigger.");
+}
+
 }  // namespace walshift::transaction

@@ -18,4 +18,7 @@ std::string format_key(const catalog::Table& table,
                                          const catalog::Table& table, const catalog::Index& index,
                                          const RowValues& values, bool is_index_build = false);
 
+// Throws 27000, for a row that a trigger or function has changed since its statement began.
+[[noreturn]] void throw_triggered_change();
+
 }  // namespace walshift::transaction

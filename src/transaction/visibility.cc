@@ -101,6 +101,10 @@ void Visibility::check_writes_not_superseded(Lsn snapshot_lsn) {
 }
 
 void Visibility::begin_statement(bool is_query) {
+  if (is_view_frozen_ && view_.snapshot != nullptr && view_.snapshot->catalog == committed_catalog_)
+      [[unlikely]] {
+    return;
+  }
   is_snapshot_fixed_ = context_.is_repeatable_read() && has_run_query_;
   view_.dependency_lsn = dependency_lsn_;
   if (!std::exchange(keeps_snapshot_, false) && !is_snapshot_fixed_) {

@@ -43,6 +43,11 @@ class Visibility {
   const StatementView& get_view() const { return view_; }
   void restore_view(StatementView view) { view_ = std::move(view); }
 
+  // While the view is frozen, begin_statement keeps it, unless a later catalog is in use. For the
+  // statements of a STABLE function, which see what their caller sees.
+  bool is_view_frozen() const { return is_view_frozen_; }
+  void set_view_frozen(bool is_frozen) { is_view_frozen_ = is_frozen; }
+
   // Throws 25001 after the first query.
   void import_snapshot(SnapshotPtr snapshot);
   // Returns a name for Database::find_exported_snapshot, valid until the transaction ends.
@@ -102,6 +107,7 @@ class Visibility {
   bool has_run_query_ = false;
   bool is_snapshot_fixed_ = false;
   bool keeps_snapshot_ = false;
+  bool is_view_frozen_ = false;
   bool should_retain_catalog_ = false;
   std::vector<std::shared_ptr<const ExportedSnapshot>> exported_snapshots_;
   KeyUpdateRetention snapshot_retention_;

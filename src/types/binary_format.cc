@@ -141,6 +141,9 @@ Value read_value(ByteReader& reader, Oid type, const FormatOptions& options) {
       }
       [[fallthrough]];
     default:
+      if (is_row_type(type)) {
+        throw_unsupported("binary input of a row type");
+      }
       // The binary format of a string is its text.
       return is_array_type(type)
                  ? read_array(reader, type, options)
@@ -171,7 +174,7 @@ void append_binary(std::string& output, const Value& value, Oid type) {
     XidSnapshot::parse_text(value.get_text()).append_binary(output);
   } else if (type == kJsonb) {
     output.append(1, kJsonbVersion).append(value.get_text());
-  } else if (type == kRecord) {
+  } else if (is_record_type(type)) {
     const Record& record = value.get_record();
     writer.write_big_endian(static_cast<int32_t>(record.fields.size()));
     for (size_t i = 0; i < record.fields.size(); ++i) {

@@ -7,6 +7,7 @@
 #include "types/interval.h"
 #include "types/json.h"
 #include "types/numeric.h"
+#include "types/record.h"
 
 namespace walshift::types {
 namespace {
@@ -32,7 +33,8 @@ std::optional<CastContext> find_cast_context(Oid source, Oid target) {
       (is_string_type(source) && is_string_type(target)) || is_cast(kChar, kText) ||
       is_cast(kPgNodeTree, kText) || is_cast(kTime, kInterval) ||
       (is_oid_type(target) && (is_integer_type(source) || source == kOid)) ||
-      (is_oid_type(source) && target == kOid)) {
+      (is_oid_type(source) && target == kOid) || (source == kRecord && is_row_type(target)) ||
+      (is_row_type(source) && target == kRecord)) {
     return kImplicit;
   }
   for (const auto sequence : {std::span<const Oid>(kNumberTypes), {kCalendarTypes}}) {
@@ -238,6 +240,8 @@ bool is_identity_cast(Type source, Type target) {
     case kText:
     case kVarchar:
       return is_string_type(source.oid) && source.oid != kBpchar;
+    case kRecord:
+      return is_record_type(source.oid);
     default:
       return source.oid == target.oid || (is_oid_type(source.oid) && is_oid_type(target.oid));
   }
@@ -254,10 +258,10 @@ bool is_immutable_cast(Oid source, Oid target) {
   source = get_scalar_type(source);
   target = get_scalar_type(target);
   const bool uses_options =
-      source == kTimestamptz || target == kTimestamptz || is_enum_type(target) ||
+      source == kTimestamptz || target == kTimestamptz || is_user_type(target) ||
       (is_text(source) && is_oid_alias_type(target)) ||
       (is_text(target) &&
-       (is_oid_alias_type(source) || is_float_type(source) || source == kRecord));
+       (is_oid_alias_type(source) || is_float_type(source) || is_record_type(source)));
   return source == target || !uses_options;
 }
 
@@ -268,6 +272,9 @@ Value cast_value(const Value& value, Oid source, Type target, CastContext contex
   }
   if (source == kUnknown && target.oid == kInterval) {
     return parse_text(value.get_text(), target, options);  // The typmod can supply the unit.
+  }
+  if (source == kRecord && is_row_type(target.oid)) {
+    return cast_record(value.get_record(), resolve_row_type(target.oid, options), context, options);
   }
   if (value.get_kind() != Value::Kind::kArray || !is_array_type(target.oid)) {
     return apply_typmod(convert_scalar(value, source, target.oid, options), target, context);

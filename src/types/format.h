@@ -24,13 +24,24 @@ class ObjectNameResolver {
   virtual std::optional<std::string> find_object_name(Oid alias_type, Oid oid) const = 0;
 };
 
-// Looks up the labels of enum types.
+// The fields of a record or row type.
+struct RowFields {
+  std::vector<Type> types;
+  Value names;  // A text array.
+
+  // `fields` has one value per type.
+  Value make_record(std::vector<Value> fields) const;
+};
+
+// Looks up the labels of enum types and the fields of row types.
 class EnumResolver {
  public:
   virtual ~EnumResolver() = default;
 
   // Throws 22P02 if the enum `type` has no such label.
   virtual Value resolve_enum_label(Oid type, std::string_view label) const = 0;
+  // Throws 42704 if there is no such type.
+  virtual RowFields resolve_row_type(Oid type) const = 0;
 };
 
 // The session state that text formats and casts depend on.
@@ -39,7 +50,7 @@ struct FormatOptions {
   int extra_float_digits = 1;
   // Not owned. If null, objects are written and read only as numbers.
   const ObjectNameResolver* object_names = nullptr;
-  // Not owned. If null, no enum value can be read.
+  // Not owned. If null, no value of a user-defined type can be read.
   const EnumResolver* enums = nullptr;
   DatetimeStyle datetime_style;
 };

@@ -355,7 +355,7 @@ void append_as_json(std::string& output, const Value& value, Oid type,
       append_as_json(output, element, get_element_type(type), options);
     }
     output += ']';
-  } else if (type == kRecord) {
+  } else if (is_record_type(type)) {
     const Record& record = value.get_record();
     output += '{';
     for (size_t index = 0; index < record.fields.size(); ++index) {

@@ -11,6 +11,7 @@
 #include "types/interval.h"
 #include "types/json.h"
 #include "types/numeric.h"
+#include "types/record.h"
 #include "types/typmod.h"
 #include "types/xid_snapshot.h"
 
@@ -323,6 +324,9 @@ Value parse_unconstrained_value(std::string_view text, Type full_type,
     default:
       if (is_enum_type(type) && options.enums != nullptr) {
         return options.enums->resolve_enum_label(type, text);
+      }
+      if (is_row_type(type)) {
+        return parse_record(text, resolve_row_type(type, options), options);
       }
       if (!is_array_type(type)) {
         throw_unsupported("input of type " + format_type(type));

@@ -188,14 +188,13 @@ void append_text(std::string& output, const Value& value, Oid type, const Format
     case kRegtype:
       output += format_object_name(static_cast<Oid>(value.get_integer()), type, options);
       break;
-    case kRecord:
-      append_record(output, value.get_record(), options);
-      break;
     case kVoid:
       break;
     default:
       if (value.get_kind() == Value::Kind::kArray) {
         append_array(output, value.get_array(), type, options);
+      } else if (is_record_type(type)) {
+        append_record(output, value.get_record(), options);
       } else {
         output += is_enum_type(type) ? get_enum_label(value) : value.get_text();
       }

@@ -11,12 +11,44 @@
 namespace walshift::types {
 namespace {
 
-constexpr std::string_view kUnsupportedTypeNames[] = {
-    "bit",     "box",       "cid",       "cidr",     "circle", "daterange",
-    "inet",    "int4range", "int8range", "jsonpath", "line",   "lseg",
-    "macaddr", "macaddr8",  "money",     "numrange", "path",   "point",
-    "polygon", "regconfig", "regoper",   "regrole",  "timetz", "tsquery",
-    "tsrange", "tstzrange", "tsvector",  "varbit",   "xml"};
+constexpr std::string_view kUnsupportedTypeNames[] = {"bit",
+                                                      "box",
+                                                      "cid",
+                                                      "cidr",
+                                                      "circle",
+                                                      "daterange",
+                                                      "inet",
+                                                      "int4range",
+                                                      "int8range",
+                                                      "jsonpath",
+                                                      "line",
+                                                      "lseg",
+                                                      "macaddr",
+                                                      "macaddr8",
+                                                      "money",
+                                                      "numrange",
+                                                      "path",
+                                                      "point",
+                                                      "polygon",
+                                                      "refcursor",
+                                                      "event_trigger",
+                                                      "cstring",
+                                                      "internal",
+                                                      "anyrange",
+                                                      "anymultirange",
+                                                      "anycompatiblerange",
+                                                      "anycompatiblemultirange",
+                                                      "anycompatiblenonarray",
+                                                      "regconfig",
+                                                      "regoper",
+                                                      "regrole",
+                                                      "timetz",
+                                                      "tsquery",
+                                                      "tsrange",
+                                                      "tstzrange",
+                                                      "tsvector",
+                                                      "varbit",
+                                                      "xml"};
 
 TypeInfo make_array_type(const TypeInfo& element) {
   return {element.array_type,
@@ -65,6 +97,7 @@ std::vector<TypeInfo> make_types() {
       {kAny, "any", "\"any\"", 4, Category::kPseudo},
       {kAnyArray, "anyarray", "anyarray", -1, Category::kPseudo},
       {kVoid, "void", "void", 4, Category::kPseudo},
+      {kTrigger, "trigger", "trigger", 4, Category::kPseudo},
       {kAnyElement, "anyelement", "anyelement", 4, Category::kPseudo},
       {kAnyNonArray, "anynonarray", "anynonarray", 4, Category::kPseudo},
       {kAnyEnum, "anyenum", "anyenum", 4, Category::kPseudo},
@@ -103,6 +136,12 @@ const TypeInfo* find_type(Oid oid) {
   if (is_user_type(oid)) {
     static const TypeInfo kEnumType{kAnyEnum, "anyenum", "anyenum", 4, Category::kEnum, kAnyArray};
     static const TypeInfo kEnumArrayType = make_array_type(kEnumType);
+    static const TypeInfo kRowType{kRecord,  "record", "record", -1, Category::kComposite,
+                                   kAnyArray};
+    static const TypeInfo kRowArrayType = make_array_type(kRowType);
+    if (oid >= kFirstRowTypeOid) {
+      return is_row_type(oid) ? &kRowType : &kRowArrayType;
+    }
     return is_enum_type(oid) ? &kEnumType : &kEnumArrayType;
   }
   const auto entry = types_by_oid.find(oid);
@@ -123,16 +162,24 @@ const TypeInfo& get_type_info(Oid oid) {
   return *type;
 }
 
+Oid get_row_type(Oid defining_oid) {
+  if (defining_oid >= kFirstRowTypeOid) {
+    throw Error(sql_state::kProgramLimitExceeded, "OID {} is too large to have a row type",
+                defining_oid);
+  }
+  return kFirstRowTypeOid + 2 * defining_oid;
+}
+
 Oid get_element_type(Oid oid) {
   if (is_user_type(oid)) {
-    return is_enum_type(oid) ? kInvalidOid : oid - 1;
+    return oid % 2 == 0 ? kInvalidOid : oid - 1;
   }
   const TypeInfo* type = find_type(oid);
   return type == nullptr ? kInvalidOid : type->element_type;
 }
 
 Oid get_array_type(Oid element_type) {
-  if (is_enum_type(element_type)) {
+  if (is_enum_type(element_type) || is_row_type(element_type)) {
     return element_type + 1;
   }
   const TypeInfo& type = get_type_info(element_type);

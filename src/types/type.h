@@ -49,6 +49,7 @@ inline constexpr Oid kRecord = 2249;
 inline constexpr Oid kAny = 2276;
 inline constexpr Oid kAnyArray = 2277;
 inline constexpr Oid kVoid = 2278;
+inline constexpr Oid kTrigger = 2279;
 inline constexpr Oid kAnyElement = 2283;
 inline constexpr Oid kAnyNonArray = 2776;
 inline constexpr Oid kUuid = 2950;
@@ -77,6 +78,7 @@ struct Type {
 enum class Category : char {
   kArray = 'A',
   kBoolean = 'B',
+  kComposite = 'C',
   kDatetime = 'D',
   kEnum = 'E',
   kNumeric = 'N',
@@ -102,11 +104,27 @@ struct TypeInfo {
 
 std::span<const TypeInfo> get_all_types();
 
-// Every user-defined type is an enum, with an even OID, or its array type, with the next OID. Only
-// the catalog has their names and labels; the functions below describe them as anyenum.
+// A user-defined type has an even OID, and its array type the next one. It is an enum, or the row
+// type of a table, view or composite type, whose values are records. Only the catalog has their
+// names, labels and fields; the functions below describe them as anyenum or record.
 inline constexpr Oid kFirstUserTypeOid = 16384;
+inline constexpr Oid kFirstRowTypeOid = Oid{1} << 30;
 constexpr bool is_user_type(Oid oid) { return oid >= kFirstUserTypeOid; }
-constexpr bool is_enum_type(Oid oid) { return is_user_type(oid) && oid % 2 == 0; }
+constexpr bool is_enum_type(Oid oid) {
+  return is_user_type(oid) && oid < kFirstRowTypeOid && oid % 2 == 0;
+}
+constexpr bool is_row_type(Oid oid) { return oid >= kFirstRowTypeOid && oid % 2 == 0; }
+constexpr bool is_record_type(Oid oid) { return oid == kRecord || is_row_type(oid); }
+
+// Convert between a row type and the OID of the object that defines it. get_row_type throws 54000
+// for an OID from kFirstRowTypeOid on.
+Oid get_row_type(Oid defining_oid);
+constexpr Oid get_defining_oid(Oid row_type) { return (row_type - kFirstRowTypeOid) / 2; }
+
+constexpr bool is_polymorphic_type(Oid oid) {
+  return oid == kAnyElement || oid == kAnyArray || oid == kAnyNonArray || oid == kAnyEnum ||
+         oid == kAnyCompatible || oid == kAnyCompatibleArray;
+}
 
 // Return nullptr if there is no such type. `name` is TypeInfo::name, as the parser produces it.
 const TypeInfo* find_type(Oid oid);

@@ -52,3 +52,20 @@ CREATE TABLE shipping.labels (
   hash bytea GENERATED ALWAYS AS (shipping.digest(address, 'sha1')) STORED,
   address text);
 INSERT INTO shipping.labels (address) VALUES ('Harbour Road');
+
+CREATE TYPE shipping.size AS (width int, depth numeric(4,1));
+COMMENT ON TYPE shipping.size IS 'in centimetres';
+CREATE FUNCTION shipping.get_area(box shipping.size, factor int DEFAULT 2, OUT area numeric)
+  LANGUAGE sql IMMUTABLE STRICT COST 5 AS 'SELECT box.width * box.depth * factor';
+CREATE FUNCTION list_labels() RETURNS SETOF shipping.labels
+  LANGUAGE plpgsql SECURITY DEFINER SET search_path = shipping, "Odd Name" ROWS 10
+  AS $$ BEGIN RETURN QUERY SELECT * FROM labels; END $$;
+CREATE FUNCTION next_code(prefix text DEFAULT 'P') RETURNS text
+  LANGUAGE sql AS $$ SELECT prefix || '1' $$;
+ALTER FUNCTION next_code OWNER TO clerk;
+REVOKE EXECUTE ON FUNCTION list_labels FROM PUBLIC;
+GRANT EXECUTE ON FUNCTION list_labels TO clerk;
+COMMENT ON FUNCTION list_labels IS 'all of them';
+CREATE TABLE a_parcel (code text DEFAULT next_code() CHECK (code <> next_code('X')));
+CREATE VIEW a_parcel_view AS SELECT next_code(code) FROM a_parcel;
+INSERT INTO a_parcel DEFAULT VALUES;

@@ -16,6 +16,8 @@ VERSION_4_STATEMENTS = {
     "reservable column": "ALTER TABLE items ALTER quantity SET (reservable)",
     "generated column": "CREATE TABLE sums (a int, b int GENERATED ALWAYS AS (a + 1) STORED)",
     "added generated column": "ALTER TABLE items ADD total int GENERATED ALWAYS AS (id) STORED",
+    "function": "CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'",
+    "composite type": "CREATE TYPE pair AS (a int, b int)",
     "extension": "CREATE EXTENSION pgcrypto",
     "default privileges": "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk",
     "role setting": "ALTER ROLE clerk SET statement_timeout = '1min'",

@@ -7,10 +7,12 @@
 #include "slot/shard.h"
 #include "sql/engine/literal_extraction.h"
 #include "sql/parser/parser.h"
+#include "sql/plpgsql/parser.h"
 #include "tests/fuzz/target.h"
 #include "tests/unit/common/test_support.h"
 #include "types/format.h"
 #include "types/numeric.h"
+#include "types/record.h"
 #include "types/text.h"
 
 namespace walshift::fuzz {
@@ -110,6 +112,22 @@ void parse_sql_text(std::string_view input) {
   WALSHIFT_CHECK(is_valid(input) || !statement_template || !is_valid(statement_template->text));
 }
 
+void parse_plpgsql(std::string_view input) {
+  check_utf8(input);
+  sql::plpgsql::parse_program({.name = "f",
+                               .parameters = {{"a", kInt4}},
+                               .result_type_oid = kInt4,
+                               .returns_set = input.size() % 2 == 0,
+                               .body = std::string(input)});
+}
+
+// An accepted record must survive its output format.
+void parse_record_text(std::string_view input) {
+  const RowFields fields{{kInt4, kText, kTextArray}, Value::from_array({})};
+  const Value record = parse_record(input, fields, {});
+  WALSHIFT_CHECK(parse_record(format_text(record, kRecord), fields, {}) == record);
+}
+
 void parse_command(std::string_view input) {
   if (server::is_replication_command(input)) {
     server::parse_replication_command(input);
@@ -151,6 +169,16 @@ void add_text_targets(Targets& targets) {
   targets["sql_text"] = {parse_sql_text, read_sample_queries()};
   targets["sql_text"].seeds.emplace_back(
       "SELECT E'\\'', $a$ ' $a$, U&'a' /* /* */ */, -1.e5, 'a'\n'b' -- c");
+  targets["plpgsql"] = {
+      parse_plpgsql,
+      {"#variable_conflict use_column <<b>> DECLARE x t.c%TYPE[] := $1; c CURSOR (p int) FOR "
+       "SELECT p; y ALIAS FOR a; BEGIN x[1] := 2; FOR r IN c(p := 1) LOOP EXIT b; END LOOP; END b",
+       "BEGIN CASE a WHEN 1, 2 THEN RAISE NOTICE '%', a USING HINT = 'h'; END CASE; SELECT 1 INTO "
+       "STRICT a; EXCEPTION WHEN SQLSTATE '22012' THEN GET STACKED DIAGNOSTICS a = TABLE_NAME; END",
+       "BEGIN FOR i IN REVERSE 2..1 BY 1 LOOP IF i > 1 THEN EXECUTE 'x' INTO a USING i; ELSE "
+       "RETURN "
+       "NEXT 1; END IF; END LOOP; FOREACH a IN ARRAY '{}' LOOP ASSERT true; END LOOP; END;"}};
+  targets["record"] = {parse_record_text, {R"((1,"a""\\b","{x,NULL}"))", " (,,) "}};
   targets["shard"] = {parse_shard, {"0/1", "1023 / 1024"}};
   targets["replication_command"] = {
       parse_command,

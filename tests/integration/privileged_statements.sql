@@ -1,5 +1,6 @@
 AlterDefaultPrivilegesStmt: ALTER DEFAULT PRIVILEGES FOR ROLE keeper GRANT SELECT ON TABLES TO guest
 AlterEnumStmt: ALTER TYPE shop.state ADD VALUE 'paid'
+AlterFunctionStmt: ALTER FUNCTION shop.stamp SECURITY DEFINER
 AlterOwnerStmt: ALTER SCHEMA shop OWNER TO guest
 AlterOwnerStmt: ALTER PUBLICATION changes OWNER TO guest
 AlterOwnerStmt: ALTER TYPE shop.state OWNER TO guest
@@ -30,6 +31,8 @@ CopyStmt: COPY shop.orders TO STDOUT
 CopyStmt: COPY (TABLE shop.orders) TO STDOUT
 CopyStmt: COPY shop.orders FROM STDIN
 CreateEnumStmt: CREATE TYPE shop.created AS ENUM ('a')
+CompositeTypeStmt: CREATE TYPE shop.created AS (a int)
+CreateFunctionStmt: CREATE FUNCTION shop.created() RETURNS int LANGUAGE sql AS 'SELECT 1'
 CreateExtensionStmt: CREATE EXTENSION pgcrypto
 CreatePublicationStmt: CREATE PUBLICATION created
 CreateRoleStmt: CREATE ROLE created

@@ -64,10 +64,8 @@ def test_unsupported_clause_is_refused(connection, statement):
 
 @pytest.mark.parametrize("construct, statement", [
     ("CREATE TRIGGER", "{} t BEFORE INSERT ON parent EXECUTE FUNCTION f()"),
-    ("CREATE FUNCTION", "{} f() RETURNS int LANGUAGE sql AS 'SELECT 1'"),
     ("CREATE PROCEDURE", "{} p() LANGUAGE sql AS 'SELECT 1'"),
     ("CALL", "{} p()"),
-    ("DO", "{} 'BEGIN END'"),
     ("CREATE EXTENSION", "{} hstore"),
     ("CREATE DOMAIN", "{} d AS int"),
     ("CREATE DATABASE", "{} d"),

@@ -32,6 +32,7 @@ SETUP = f"""
     CREATE TABLE shop.secrets (body text);
     CREATE TYPE shop.state AS ENUM ('new');
     CREATE VIEW shop.summary AS SELECT 1 AS total;
+    CREATE FUNCTION shop.stamp() RETURNS trigger STABLE LANGUAGE plpgsql AS 'BEGIN END';
     INSERT INTO shop.orders (note) VALUES ('first');
     GRANT SELECT ON shop.orders TO reader"""
 TEARDOWN = """
@@ -59,7 +60,8 @@ WALSHIFT_CALLS = {
 
 # What every role may use, as in PostgreSQL.
 PUBLIC_NODE_TYPES = {"ClosePortalStmt", "ConstraintsSetStmt", "DeallocateStmt", "DiscardStmt",
-                     "FetchStmt", "PrepareStmt", "TransactionStmt", "UnlistenStmt", "VacuumStmt"}
+                     "DoStmt", "FetchStmt", "PrepareStmt", "TransactionStmt", "UnlistenStmt",
+                     "VacuumStmt"}
 PUBLIC_VOLATILE_FUNCTIONS = re.compile(r"""
     clock_timestamp | gen_random_uuid | random | pg_sleep | pg_(try_)?advisory_\w+
     | pg_(current|last)_wal_\w*lsn | pg_(database|indexes|relation|table|total_relation)_size
@@ -276,7 +278,7 @@ def test_unsupported_clauses_are_refused(sessions):
                       "GRANT EXECUTE ON FUNCTION pg_promote TO guest",
                       "GRANT reader TO guest WITH ADMIN OPTION",
                       "ALTER TABLE shop.orders ADD extra int, OWNER TO guest",
-                      "ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO guest",
+                      "ALTER DEFAULT PRIVILEGES GRANT USAGE ON TYPES TO guest",
                       "REASSIGN OWNED BY keeper TO guest",
                       "DROP OWNED BY keeper"):
         assert capture_outcome(sessions["postgres"], statement) == "0A000", statement

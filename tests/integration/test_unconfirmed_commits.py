@@ -12,6 +12,8 @@ SETUP = """
                         parent_id int REFERENCES items, used int CHECK (used < amount));
     CREATE TABLE notes (id serial PRIMARY KEY, item_id int REFERENCES items);
     INSERT INTO items VALUES (1, 1, 10), (2, 2, 20), (4, 4, 40);
+    CREATE OR REPLACE FUNCTION show(int) RETURNS int LANGUAGE plpgsql IMMUTABLE
+        AS 'BEGIN RAISE NOTICE ''%'', $1; RETURN 0; END';
     SELECT nextval('notes_id_seq'), pg_current_xact_id()"""
 UNCONFIRMED_WRITES = """
     UPDATE items SET amount = 11 WHERE id = 1;
@@ -70,6 +72,8 @@ def session(connection):
      "UPDATE 1"),
     (["INSERT INTO items VALUES (1) ON CONFLICT (id) DO UPDATE SET label = "
       "CASE items.amount WHEN 11 THEN nextval('notes_id_seq') END"], "INSERT 0 1"),
+    (["UPDATE items SET label = show(amount) WHERE id = 1"], "UPDATE 1"),
+    (["DO 'BEGIN INSERT INTO items VALUES (3); EXCEPTION WHEN OTHERS THEN NULL; END'"], "DO"),
     # These fail on the confirmed version.
     (["UPDATE items SET amount = 1 / (amount - 10) WHERE id = 1"], "UPDATE 1"),
     (["UPDATE items SET label = random() / (amount - 10) WHERE id = 1"], "UPDATE 1"),

@@ -2,6 +2,7 @@
 
 #include "server/session/session.h"
 #include "sql/executor/index_evaluator.h"
+#include "sql/routine/runner.h"
 #include "transaction/transaction.h"
 
 namespace walshift::server {
@@ -34,10 +35,17 @@ class BackgroundSession final : public sql::SessionContext {
   WallTime get_statement_start_time() const override { return get_wall_time(); }
   void send_notice(sql::NoticeSeverity, const Error&) override {}
 
+  // User-defined code never runs as this session's superuser.
+  sql::RoutineRunner& get_routine_runner() override {
+    return is_acting_as_owner() ? *routine_runner_ : SessionContext::get_routine_runner();
+  }
+
   void set_time_zone(const types::TimeZone& zone) { format_options_.time_zone = zone; }
 
  private:
   sql::Engine& engine_;
+  const std::unique_ptr<sql::RoutineRunner> routine_runner_ =
+      sql::make_routine_runner(std::make_unique<sql::RoutineHost>(*this, engine_));
   const std::string name_ = "postgres";
   const std::vector<std::string> search_path_{"public"};
   const sql::CatalogNameResolver object_names_{*this};

@@ -46,16 +46,6 @@ bool reads_catalog(const sql::Node& statement, const Session& session) {
           statement["name"].get_string() == "role");
 }
 
-// Ensures that the next snapshot has each commit that any node has shown, if this is the primary.
-void wait_for_current_state(Session& session) {
-  session.wait_for_lease();
-  // A transaction that began before the promotion does not wait by itself.
-  if (transaction::Transaction& transaction = session.get_transaction();
-      transaction.get_options().term == 0 && session.get_status().primary_term != 0) {
-    transaction.get_database().wait_for_committed_lsn();
-  }
-}
-
 void refresh_catalog(Session& session) {
   wait_for_current_state(session);
   session.get_transaction().begin_statement(/*is_query=*/false);
@@ -519,6 +509,15 @@ PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& paren
   // The query has no text of its own, which keeps it out of the plan cache.
   return std::make_shared<PreparedStatement>(session, sql::Statement{NodePtr(parent, &query)},
                                              parameter_oids, /*utility=*/nullptr, literal_settings);
+}
+
+void wait_for_current_state(Session& session) {
+  session.wait_for_lease();
+  // A transaction that began before the promotion does not wait by itself.
+  if (transaction::Transaction& transaction = session.get_transaction();
+      transaction.get_options().term == 0 && session.get_status().primary_term != 0) {
+    transaction.get_database().wait_for_committed_lsn();
+  }
 }
 
 }  // namespace walshift::server

@@ -135,6 +135,9 @@ class PreparedStatement {
 };
 using PreparedStatementPtr = std::shared_ptr<PreparedStatement>;
 
+// Ensures that the next snapshot has each commit that any node has shown, if this is the primary.
+void wait_for_current_state(Session& session);
+
 // Prepares `query`, which is a descendant of `parent`.
 PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& parent,
                                           const sql::Node& query,

@@ -5,10 +5,12 @@
 #include "common/activity_counters.h"
 #include "common/log.h"
 #include "node/node.h"
+#include "server/session/client_routine_host.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/queued_output.h"
 #include "server/settings/set_syntax.h"
 #include "sql/access/privileges.h"
+#include "sql/routine/runner.h"
 #include "transaction/database.h"
 #include "types/text.h"
 
@@ -93,6 +95,13 @@ DeferredAdvances& Session::get_deferred_advances() {
     deferred_advances_ = std::make_unique<DeferredAdvances>(*this);
   }
   return *deferred_advances_;
+}
+
+sql::RoutineRunner& Session::get_routine_runner() {
+  if (routine_runner_ == nullptr) {
+    routine_runner_ = sql::make_routine_runner(std::make_unique<ClientRoutineHost>(*this));
+  }
+  return *routine_runner_;
 }
 
 SettingValue Session::resolve_role(const catalog::Catalog& catalog, const std::string& name) const {
@@ -295,6 +304,18 @@ void Session::disable_cancellation() {
   status_.task->clear_interrupts();
 }
 
+void Session::restore_cancellation() {
+  if (!read_as_only_writer(status_.is_cancellation_disabled)) {
+    return;
+  }
+  if (const Duration timeout = get_statement_settings().statement_timeout; timeout > 0ms) {
+    status_.task->set_statement_deadline(
+        make_deadline(timeout - (get_wall_time() - get_statement_start_time()) * 1us));
+  }
+  const LockGuard lock(status_.mutex);
+  status_.is_cancellation_disabled = false;
+}
+
 std::vector<sql::Statement> Session::parse_statements(std::string_view text) {
   return get_engine().parse_statements(
       text, [this](size_t size) { request_memory_.reserve_for_parsing(size); });
@@ -373,6 +394,10 @@ void Session::assign_setting(std::string_view name, std::optional<std::string_vi
     return;
   }
   const Setting setting = resolve_setting(name);
+  if (setting == Setting::kRole && get_nesting().definer_depth > 0) {
+    throw Error(sql_state::kInsufficientPrivilege,
+                "cannot set parameter \"role\" within security-definer function");
+  }
   const bool is_transaction_setting =
       get_definition(setting).context == SettingContext::kTransaction;
   if (!is_transaction_setting) {
@@ -528,10 +553,11 @@ void Session::send_notice(sql::NoticeSeverity severity, const Error& notice) {
 
 void Session::write_notice(std::string& output, sql::NoticeSeverity severity,
                            const Error& notice) const {
-  const bool is_warning = severity == sql::NoticeSeverity::kWarning;
-  const std::string& threshold = settings_.get_text(Setting::kClientMinMessages);
-  if (threshold != "error" && (is_warning || threshold != "warning")) {
-    protocol::write_notice(output, is_warning ? "WARNING" : "NOTICE", notice);
+  constexpr std::string_view kNames[] = {"DEBUG", "LOG", "NOTICE", "WARNING", "INFO"};
+  constexpr int64_t kDebug1Index = 4;  // Among the values of client_min_messages.
+  const auto index = static_cast<int64_t>(severity);
+  if (kDebug1Index + index >= settings_.get_number(Setting::kClientMinMessages)) {
+    protocol::write_notice(output, kNames[index], notice);
   }
 }
 

@@ -159,6 +159,8 @@ class Session final : public sql::SessionContext {
   // Makes the rest of the statement ignore cancel requests and statement_timeout. For an effect
   // that a rollback cannot undo, which an error must therefore not follow.
   void disable_cancellation();
+  // Undoes that, for the next statement of a function.
+  void restore_cancellation();
 
   // On a primary, waits until no other primary can exist, so that reads are not stale. Throws
   // 40001 or a fatal 57P01 on a former primary.
@@ -203,7 +205,10 @@ class Session final : public sql::SessionContext {
   transaction::Transaction& get_transaction() override {
     return transaction_block_.get_transaction();
   }
-  bool is_in_transaction_block() const override { return transaction_block_.is_in_block(); }
+  bool is_in_transaction_block() const override {
+    return transaction_block_.is_in_block() || get_nesting().depth > 0;
+  }
+  sql::RoutineRunner& get_routine_runner() override;
   std::optional<std::string> find_setting(std::string_view name) const override;
   void set_setting(std::string_view name, std::string_view value, bool is_local) override;
   std::pair<std::string, std::optional<std::string>> parse_default_setting(
@@ -281,6 +286,7 @@ class Session final : public sql::SessionContext {
   StatementRegistry statements_{*this};
   std::shared_ptr<const void> held_object_;
   std::unique_ptr<DeferredAdvances> deferred_advances_;  // Null until its first use.
+  std::unique_ptr<sql::RoutineRunner> routine_runner_;   // Likewise.
 };
 
 // Returns the pg_lsn that clients know the WAL position `lsn` by (wal/lsn_jumps.h).

@@ -311,15 +311,19 @@ void TransactionBlock::release_savepoints_from(size_t index) {
 
 void TransactionBlock::rollback_to_savepoint(std::string_view name) {
   savepoints_.resize(find_savepoint_index(name) + 1);
+  session_.get_statements().close_portals_after(savepoints_.back().portal_count);
+  undo_slot_advances(session_, savepoints_.back().savepoint.write_count);
+  rollback_to_last_savepoint();
+  state_ = State::kExplicit;
+}
+
+void TransactionBlock::rollback_to_last_savepoint() {
   const NamedSavepoint& target = savepoints_.back();
-  session_.get_statements().close_portals_after(target.portal_count);
-  undo_slot_advances(session_, target.savepoint.write_count);
   transaction_->rollback_to_savepoint(target.savepoint);
   transaction_->restore_read_only(target.is_read_only);
   session_.get_deferred_checks().modes = target.constraint_modes;
   session_.get_settings().set_overrides(target.setting_overrides);
   session_.apply_settings();
-  state_ = State::kExplicit;
 }
 
 IsolationLevel parse_isolation_level(std::string_view level) {

@@ -87,6 +87,8 @@ class TransactionBlock {
   void release_savepoint(std::string_view name);
   void rollback_to_savepoint(std::string_view name);
   void release_all_savepoints();
+  // For an exception handler, whose savepoint has the empty name. No slot can be consumed under it.
+  void rollback_to_last_savepoint();
   bool has_savepoints() const { return !savepoints_.empty(); }
 
   void prefetch_state();

@@ -170,7 +170,7 @@ constexpr SettingDefinition kDefinitions[] = {
 
     {"block_size", kInternal, kInteger, "8192", "Bytes of a block in a ctid range."},
     {"bytea_output", kUser, kEnum, "hex", "Output format of bytea.", "hex|escape"},
-    {"check_function_bodies", kUser, kBoolean, "on", "No effect: functions cannot be created."},
+    {"check_function_bodies", kUser, kBoolean, "on", "Whether CREATE FUNCTION validates the body."},
     {"client_encoding", kUser, kString, "UTF8", "Encoding of the client.", "", 0, 0,
      normalize_client_encoding},
     {"data_directory_mode", kInternal, kString, "0700", "Permissions of the data directory."},

@@ -138,6 +138,9 @@ std::optional<Setting> Settings::find_custom_setting(std::string_view name) cons
 }
 
 Setting Settings::define_custom_setting(std::string_view name) {
+  if (types::convert_to_lower(name).starts_with("plpgsql.")) {
+    throw_unsupported(fmt::format("setting \"{}\"", name));
+  }
   constexpr size_t kMaxCustomSettingCount = 1000;
   if (const std::optional<Setting> setting = find_custom_setting(name)) {
     return *setting;

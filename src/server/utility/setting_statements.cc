@@ -34,8 +34,7 @@ CursorPtr execute_set(Session& session, const NodePtr& statement) {
   const std::string& name = (*statement)["name"].get_string();
   const sql::Node& arguments = (*statement)["args"];
   const bool is_local = (*statement)["is_local"].get_boolean();
-  if ((is_local || name.starts_with("TRANSACTION")) &&
-      !session.get_transaction_block().is_in_block()) {
+  if ((is_local || name.starts_with("TRANSACTION")) && !session.is_in_transaction_block()) {
     session.send_notice(sql::NoticeSeverity::kWarning,
                         make_no_block_error(is_local ? "SET LOCAL" : "SET TRANSACTION"));
   }

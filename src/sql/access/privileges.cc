@@ -13,10 +13,10 @@ using catalog::Catalog;
 using catalog::Role;
 
 // Both are indexed by bit number.
-constexpr std::string_view kPrivilegeLetters = "arwdDxtUCTc";
+constexpr std::string_view kPrivilegeLetters = "arwdDxtUCTcX";
 constexpr std::string_view kPrivilegeNames[] = {"insert",   "select",     "update",  "delete",
                                                 "truncate", "references", "trigger", "usage",
-                                                "create",   "temporary",  "connect"};
+                                                "create",   "temporary",  "connect", "execute"};
 
 // The catalog stores this role only after it has become a member of another.
 const Role& get_initial_role() {
@@ -45,7 +45,7 @@ SecuredObject describe_object(const Catalog& catalog, Oid oid) {
   Privileges public_privileges = kNone;
   if (const catalog::Relation relation = catalog.find_relation(oid); relation.table != nullptr) {
     oid = relation.table->oid;
-    object = {relation.table->is_view() ? "view" : "table", relation.table->name,
+    object = {get_kind_name(relation.table->get_kind()), relation.table->name,
               relation.table->schema_oid, kAllOnTable};
   } else if (const catalog::Sequence* sequence = relation.sequence) {
     object = {"sequence", sequence->name, sequence->schema_oid, kAllOnSequence};
@@ -54,19 +54,27 @@ SecuredObject describe_object(const Catalog& catalog, Oid oid) {
     public_privileges = oid < catalog::kFirstUserOid ? kUsage : kNone;
   } else if (const catalog::Enum* type = catalog.find_enum(oid)) {
     object = {"type", type->name, type->schema_oid};
+  } else if (const catalog::CompositeType* type = catalog.find_composite_type(oid)) {
+    object = {"type", type->name, type->schema_oid};
+  } else if (const catalog::Routine* routine = catalog.find_routine(oid)) {
+    object = {"function", routine->name, routine->schema_oid, kExecute};
+    public_privileges = kExecute;
   } else if (catalog.get_publications().contains(oid)) {
     object = {"publication", catalog.get_publications().at(oid)->name};
   } else if (oid == kDatabaseOid) {
     object = {"database", "of this cluster", kInvalidOid, kCreate | kTemporary | kConnect};
     public_privileges = kTemporary | kConnect;
   }
+  object.default_public_privileges = public_privileges;
   if (const catalog::ObjectAccess* access = catalog.find_access(oid)) {
     object.access = *access;
     return object;
   }
   object.access = {oid, kInitialRoleOid, {{kInitialRoleOid, object.grantable_privileges}}};
   if (public_privileges != kNone) {
-    object.access.grants.push_back({kPublicRoleOid, public_privileges});
+    auto& grants = object.access.grants;
+    grants.insert(public_privileges == kExecute ? grants.begin() : grants.end(),
+                  {kPublicRoleOid, public_privileges});
   }
   return object;
 }

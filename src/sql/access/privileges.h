@@ -26,6 +26,7 @@ inline constexpr Privileges kUsage = 1 << 7;
 inline constexpr Privileges kCreate = 1 << 8;
 inline constexpr Privileges kTemporary = 1 << 9;
 inline constexpr Privileges kConnect = 1 << 10;
+inline constexpr Privileges kExecute = 1 << 11;
 inline constexpr Privileges kOwnership = 1 << 30;  // Cannot be granted.
 inline constexpr Privileges kAllOnTable =
     kInsert | kSelect | kUpdate | kDelete | kTruncate | kReferences | kTrigger;
@@ -44,6 +45,7 @@ struct SecuredObject {
   Oid schema_oid = kInvalidOid;
   Privileges grantable_privileges = privilege::kNone;
   catalog::ObjectAccess access;
+  Privileges default_public_privileges = privilege::kNone;
 };
 
 // An index stands for its table.

@@ -1,19 +1,33 @@
 #include "sql/binder/binder.h"
 
+#include <fmt/ranges.h>
+
 #include "sql/binder/grouping.h"
 #include "sql/binder/modify_binder.h"
 #include "sql/binder/query_binder.h"
+#include "sql/parser/parser.h"
+#include "sql/virtual_table.h"
 
 namespace walshift::sql {
+namespace {
+
+bool has_qualified_call(const Node& node) {
+  return (node.has_type("FuncCall") && node["funcname"].size() > 1) ||
+         std::ranges::any_of(node, has_qualified_call);
+}
+
+}  // namespace
 
 BoundStatement bind_statement(const Node& statement, const BindEnvironment& environment,
-                              std::span<const Oid> parameter_oids) {
+                              std::span<const Oid> parameter_oids,
+                              const ParameterNames* parameter_names) {
   BindState state{.environment = environment, .allows_parameters = true};
   for (const Oid oid : parameter_oids) {
     state.parameter_types.emplace_back(
         oid == kInvalidOid ? types::kUnknown : environment.catalog.get_type_info(oid).oid);
   }
   Scope scope(state);
+  scope.parameter_names = parameter_names;
   state.top_with_clause = &statement["withClause"];
   BoundStatement result{statement.has_type("SelectStmt") ? std::move(*bind_query(statement, scope))
                                                          : bind_modification(statement, scope),
@@ -27,6 +41,8 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
   result.variable_types = std::move(state.variable_types);
   result.tables = std::move(state.tables);
   result.named_sequence_oids = std::move(state.named_sequence_oids);
+  result.routines = std::move(state.routines);
+  result.named_schema_oids = std::move(state.named_schema_oids);
   result.needs_literals = state.needs_literals;
   result.literal_zone = state.literal_zone;
   result.literal_style = state.literal_style;
@@ -37,7 +53,9 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
 StandaloneExpression bind_default_expression(const Node& expression, const catalog::Column& column,
                                              const BindEnvironment& environment) {
   BindState state{environment};
-  return {bind_column_default(expression, column, state), std::move(state.variable_types)};
+  return {.expression = bind_column_default(expression, column, state),
+          .variable_types = std::move(state.variable_types),
+          .routines = std::move(state.routines)};
 }
 
 StandaloneExpression bind_table_expression(const Node& expression, const catalog::Table& table,
@@ -59,6 +77,7 @@ StandaloneExpression bind_table_expression(const Node& expression, const catalog
                    scope, type),
       std::move(state.variable_types)};
   result.implicit_casts = std::move(implicit_casts);
+  result.routines = std::move(state.routines);
   for (const OutputColumn& column : scope.relations[0].columns) {
     if (reads_variables(result.expression, {column.expression.index, 1})) {
       result.columns.push_back(column.attnum);
@@ -67,10 +86,31 @@ StandaloneExpression bind_table_expression(const Node& expression, const catalog
   return result;
 }
 
+std::vector<Oid> list_called_routines(const std::string& text, const catalog::Table& table,
+                                      const BindEnvironment& environment) {
+  std::vector<Oid> oids;
+  // Stored text qualifies each such name.
+  if (!environment.catalog.has_routines() || text.find('.') == text.npos) {
+    return oids;
+  }
+  if (const auto tree = parse_expression(text); has_qualified_call(*tree)) {
+    for (const catalog::RoutinePtr& routine :
+         bind_table_expression(*tree, table, types::kUnknown, "stored expressions", environment)
+             .routines) {
+      oids.push_back(routine->oid);
+    }
+  }
+  return oids;
+}
+
 types::Type resolve_type_name(const Node& type_name, const BindEnvironment& environment) {
   if (type_name["setof"] || type_name["pct_type"]) {
     throw_unsupported("SETOF or %TYPE");
   }
+  return resolve_element_type_name(type_name, environment);
+}
+
+types::Type resolve_element_type_name(const Node& type_name, const BindEnvironment& environment) {
   std::vector<int32_t> modifiers;
   for (const Node& modifier : type_name["typmods"]) {
     if (!modifier["ival"]) {
@@ -91,6 +131,43 @@ types::Type resolve_type_name(const Node& type_name, const BindEnvironment& envi
   }
   return types::resolve_type(get_builtin_name(type_name["names"], sql_state::kUndefinedObject),
                              modifiers, !type_name["arrayBounds"].empty());
+}
+
+types::Type resolve_row_type_name(std::span<const std::string> names,
+                                  const BindEnvironment& environment) {
+  const std::string schema_name = names.size() > 1 ? names.end()[-2] : "";
+  const Oid oid =
+      environment.catalog.resolve_user_type(schema_name, names.back(), environment.search_path);
+  if (types::is_row_type(oid)) {
+    return oid;
+  }
+  // Such a table's name can be that of a built-in type.
+  if (const catalog::Relation relation =
+          environment.catalog.resolve_relation(schema_name, names.back(), environment.search_path);
+      relation.is_table()) {
+    return types::get_row_type(relation.table->oid);
+  }
+  if (environment.virtual_tables != nullptr &&
+      environment.virtual_tables->find_table(schema_name.empty() ? "pg_catalog" : schema_name,
+                                             names.back()) != nullptr) {
+    throw_unsupported(fmt::format("the row type of system relation \"{}\"", names.back()));
+  }
+  throw Error(sql_state::kUndefinedTable, "relation \"{}\" does not exist", fmt::join(names, "."));
+}
+
+types::Type resolve_column_type(std::span<const std::string> names,
+                                const BindEnvironment& environment) {
+  if (names.size() == 1) {
+    throw Error(sql_state::kUndefinedObject, "variable \"{}\" does not exist", names[0]);
+  }
+  const catalog::RowType row_type = *environment.catalog.find_row_type(
+      resolve_row_type_name(names.first(names.size() - 1), environment).oid);
+  const auto column = std::ranges::find(row_type.columns, names.back(), &catalog::Column::name);
+  if (column == row_type.columns.end()) {
+    throw Error(sql_state::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
+                names.back(), row_type.name);
+  }
+  return column->type;
 }
 
 const catalog::Column& require_column(const catalog::Table& table, std::string_view name) {

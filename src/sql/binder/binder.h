@@ -16,6 +16,7 @@ namespace walshift::sql {
 
 class FunctionRegistry;
 class VirtualTableRegistry;
+struct ParameterNames;
 
 // The registries must outlive what is bound; the other members only the call.
 struct BindEnvironment {
@@ -37,11 +38,13 @@ struct BindEnvironment {
 // Binds a SelectStmt, InsertStmt, UpdateStmt or DeleteStmt. The type of a parameter is inferred if
 // its element of `parameter_oids` is missing, 0 or unknown.
 BoundStatement bind_statement(const Node& statement, const BindEnvironment& environment,
-                              std::span<const Oid> parameter_oids = {});
+                              std::span<const Oid> parameter_oids = {},
+                              const ParameterNames* parameter_names = nullptr);
 
 struct BoundView {
   std::shared_ptr<Query> query;
   std::vector<catalog::ViewSource> sources;
+  std::vector<catalog::RoutinePtr> routines;  // As in BoundStatement.
 };
 
 // Binds the SelectStmt of a view that is being defined.
@@ -56,6 +59,7 @@ struct StandaloneExpression {
   std::vector<types::Type> variable_types;
   std::vector<catalog::AttributeNumber> columns;  // The referenced columns, ascending.
   ImplicitCasts implicit_casts;
+  std::vector<catalog::RoutinePtr> routines;  // As in BoundStatement.
 };
 
 // Binds the DEFAULT of `column`, converted to its type. Rejects column references.
@@ -69,8 +73,20 @@ StandaloneExpression bind_table_expression(const Node& expression, const catalog
                                            types::Type type, std::string_view clause_name,
                                            const BindEnvironment& environment);
 
+// Returns the user-defined functions that `text`, a stored expression of `table`, calls.
+std::vector<Oid> list_called_routines(const std::string& text, const catalog::Table& table,
+                                      const BindEnvironment& environment);
+
 // Resolves a TypeName node with its modifiers and array bounds. Throws 42704 for an unknown type.
 types::Type resolve_type_name(const Node& type_name, const BindEnvironment& environment);
+// Likewise, but ignores SETOF.
+types::Type resolve_element_type_name(const Node& type_name, const BindEnvironment& environment);
+
+// Resolve the names before %TYPE and %ROWTYPE. They throw 42P01 or 42703.
+types::Type resolve_column_type(std::span<const std::string> names,
+                                const BindEnvironment& environment);
+types::Type resolve_row_type_name(std::span<const std::string> names,
+                                  const BindEnvironment& environment);
 
 // Returns the column `name` of `table`. Throws make_missing_column_error (42703) if there is none.
 const catalog::Column& require_column(const catalog::Table& table, std::string_view name);

@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "sql/binder/column_name.h"
+#include "sql/binder/routine_binder.h"
 #include "sql/stack_guard.h"
 #include "types/identifier.h"
 
@@ -190,8 +191,13 @@ class Deparser {
     if (node["func_variadic"]) {
       arguments.back() = "VARIADIC " + arguments.back();
     }
-    return fmt::format("{}({})", format_qualified_name(node["funcname"]),
-                       fmt::join(arguments, ", "));
+    const Node& names = node["funcname"];
+    const catalog::Schema* schema =
+        names.size() == 1 ? find_stored_function_schema(names.at(0).get_string(), environment_)
+                          : nullptr;
+    return fmt::format("{}{}({})",
+                       schema != nullptr ? types::quote_identifier(schema->name) + '.' : "",
+                       format_qualified_name(names), fmt::join(arguments, ", "));
   }
 
   std::string format_named_argument(const Node& node) const {
@@ -206,6 +212,9 @@ class Deparser {
 
   std::string format_cast(const Node& node) const {
     const types::Type type = resolve_type_name(node["typeName"], environment_);
+    if (types::is_row_type(types::get_scalar_type(type.oid))) {
+      throw_unsupported("a cast to a row type in a stored expression");
+    }
     const std::string operand = format_node(node["arg"]);
     const catalog::Catalog& catalog =
         renaming_.new_catalog != nullptr ? *renaming_.new_catalog : environment_.catalog;

@@ -20,7 +20,7 @@ auto list_members(const OutputSortKey& key) {
 auto list_members(const OutputColumn& output) { return std::tie(output.expression); }
 auto list_members(const FrameBound& bound) { return std::tie(bound.kind, bound.offset); }
 auto list_members(const RowFunction& function) {
-  return std::tie(function.call, function.variables);
+  return std::tie(function.call, function.variables, function.expands_record);
 }
 auto list_members(const GroupKey& key) { return std::tie(key.expression); }
 

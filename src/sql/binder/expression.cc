@@ -33,4 +33,10 @@ bool is_volatile(const Expression& expression) {
   });
 }
 
+bool calls_routine(const Expression& expression) {
+  return contains_node(expression, [](const Expression& node) {
+    return node.function != nullptr && node.function->routine != nullptr;
+  });
+}
+
 }  // namespace walshift::sql

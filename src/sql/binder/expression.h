@@ -71,7 +71,7 @@ struct Expression {
   types::Collation collation = types::Collation::kDefault;
   bool has_collate_clause = false;
   types::Value value;
-  const Function* function = nullptr;  // Owned by the FunctionRegistry.
+  const Function* function = nullptr;  // Owned by the FunctionRegistry, or by its routine.
   std::shared_ptr<const Query> query;
   // The fields of a record value, if the binder knows them.
   std::shared_ptr<const std::vector<RecordField>> record_fields;
@@ -113,5 +113,8 @@ bool has_cast_to_seconds(const Expression& expression);
 
 // Returns whether `expression` calls a volatile function outside its subqueries.
 bool is_volatile(const Expression& expression);
+
+// Likewise for a user-defined function, which can have side effects whatever it declares.
+bool calls_routine(const Expression& expression);
 
 }  // namespace walshift::sql

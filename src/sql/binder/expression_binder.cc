@@ -9,6 +9,7 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/index_binder.h"
+#include "sql/binder/parameter_names.h"
 #include "sql/binder/record.h"
 #include "sql/binder/view_binder.h"
 #include "types/compare.h"
@@ -51,6 +52,9 @@ Expression bind_constant(const Node& node, Scope& scope) {
 
 Expression bind_parameter(const Node& node, Scope& scope) {
   const int64_t number = node["number"].get_integer();
+  if (scope.parameter_names != nullptr) {
+    return bind_numbered_parameter(number, scope);
+  }
   if (!scope.state.allows_parameters || number < 1 || number > kMaxParameterCount) {
     throw Error(sql_state::kUndefinedParameter, "there is no parameter ${}", number);
   }
@@ -115,6 +119,9 @@ Expression make_whole_row(const ScopeRelation& relation, const Scope& scope) {
 }
 
 OutputColumn resolve_column_reference(const Node& node, Scope& scope) {
+  if (auto parameter = scope.parameter_names ? find_named_parameter(node, scope) : std::nullopt) {
+    return *std::move(parameter);
+  }
   if (!scope.clause.allows_columns) {
     throw_unsupported(fmt::format("a column reference in {}", scope.clause.name));
   }
@@ -462,7 +469,8 @@ std::vector<OutputColumn> bind_columns(const Node& node, Scope& scope) {
       return expand_record(bind_indirection(node, scope), scope);
     }
     if (ends_with_star(node["fields"])) {
-      return expand_star(node["fields"], scope);
+      const auto record = scope.parameter_names ? find_named_parameter(node, scope) : std::nullopt;
+      return record ? expand_record(record->expression, scope) : expand_star(node["fields"], scope);
     }
     std::vector<OutputColumn> columns;
     columns.push_back(node.has_type("ColumnRef")

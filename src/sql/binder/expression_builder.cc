@@ -119,7 +119,7 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
       uses_style ? environment.datetime_style : types::DatetimeStyle();
   // A plan lasts only as long as its catalog.
   const bool is_catalog_name =
-      is_literal && (types::is_user_type(type.oid) ||
+      is_literal && (types::is_enum_type(types::get_scalar_type(type.oid)) ||
                      (environment.object_names != nullptr && types::is_oid_alias_type(type.oid)));
   if (!constant.value.is_null() && !types::is_immutable_cast(source, type.oid) &&
       !is_catalog_name) {

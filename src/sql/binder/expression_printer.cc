@@ -8,8 +8,10 @@
 #include "sql/binder/deparse.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/printer.h"
+#include "sql/binder/routine_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/extensions.h"
+#include "sql/functions/signature.h"
 #include "types/identifier.h"
 
 namespace walshift::sql {
@@ -558,8 +560,10 @@ std::optional<std::string> Printer::print_sql_syntax(const Node& node,
 Fragment Printer::print_function_call(const Node& node) {
   const std::string name = node["funcname"].get_strings().back();
   Fragments arguments = print_nodes(node["args"]);
+  const UserOverloads user_overloads = find_user_overloads(node, *scope_);
+  const catalog::Routine* routine = nullptr;
   if (const types::TypeInfo* type = types::find_type_by_name(name);
-      type != nullptr && arguments.size() == 1) {
+      type != nullptr && arguments.size() == 1 && user_overloads.functions.empty()) {
     return make_cast(arguments[0], type->oid);
   }
   std::vector<std::string> names;
@@ -568,7 +572,7 @@ Fragment Printer::print_function_call(const Node& node) {
   }
   types::Type result_type;
   std::vector<types::Type> argument_types = list_fragment_types(arguments);
-  if (is_window_function(name)) {
+  if (is_window_function(name) && user_overloads.functions.empty()) {
     std::vector<Expression> placeholders;
     for (const Fragment& argument : arguments) {
       placeholders.push_back(make_constant(argument.type));
@@ -580,7 +584,8 @@ Fragment Printer::print_function_call(const Node& node) {
     const ResolvedFunction resolved = options_.environment.functions.resolve_function(
         name, list_fragment_types(arguments),
         names.empty() || names.back().empty() ? std::span<std::string>() : names,
-        node["func_variadic"].get_boolean());
+        node["func_variadic"].get_boolean(), user_overloads);
+    routine = resolved.function->routine;
     result_type = resolved.result_type.oid;
     for (size_t i = 0; i < resolved.argument_sources.size(); ++i) {
       if (const int source = resolved.argument_sources[i];
@@ -596,6 +601,15 @@ Fragment Printer::print_function_call(const Node& node) {
     texts.push_back((node["func_variadic"] && i + 1 == arguments.size() ? "VARIADIC " : "") +
                     (names[i].empty() ? "" : types::quote_identifier(names[i]) + " => ") +
                     coerce_fragment(arguments[i], argument_types[i].oid).text);
+  }
+  if (routine != nullptr) {
+    return {.text = fmt::format(
+                "{}({})",
+                format_call_name(*routine, options_.environment.catalog,
+                                 options_.environment.functions, options_.environment.search_path),
+                join_texts(texts)),
+            .type = result_type,
+            .calls_function = true};
   }
   if (std::optional<std::string> text = print_sql_syntax(node, arguments)) {
     return {.text = *std::move(text), .type = result_type, .calls_function = true};

@@ -4,6 +4,7 @@
 #include "sql/binder/column_name.h"
 #include "sql/binder/index_binder.h"
 #include "sql/binder/query_binder.h"
+#include "sql/binder/routine_binder.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/sequence_functions.h"
 #include "sql/virtual_table.h"
@@ -207,30 +208,35 @@ FromItem bind_function_item(const Node& node, Scope& scope) {
   const Node& entries = node["functions"];
   ScopeRelation relation{.name = derive_column_name(entries.at(0).at(0))};
   for (const Node& entry : entries) {
-    if (node["coldeflist"] || entry.at(1)) {
-      throw_unsupported("a column definition list");
+    if (node["coldeflist"] && (entry.at(1) || entries.size() > 1 || item.has_ordinality)) {
+      throw Error(sql_state::kSyntaxError,
+                  "this column definition list must follow its function inside ROWS FROM()");
     }
+    const Node& definitions = entry.at(1) ? entry.at(1) : node["coldeflist"];
     std::vector<Expression> calls = bind_function_entry(entry.at(0), scope);
     const std::string column_name = node["alias"] && entries.size() == 1 && calls.size() == 1
                                         ? node["alias"]["aliasname"].get_string()
                                         : derive_column_name(entry.at(0));
     for (Expression& call : calls) {
-      if (call.type.oid == types::kRecord &&
-          (call.function == nullptr || call.function->output_columns.empty())) {
-        throw_unsupported("a function in FROM that returns records");
-      }
+      const bool expands_record =
+          definitions || (types::is_record_type(call.type.oid) &&
+                          (call.function == nullptr || call.function->output_columns.empty()));
+      const std::string output_name = find_output_parameter_name(call);
       const uint32_t offset = relation.columns.size();
-      std::ranges::move(describe_function_columns(call, column_name),
+      std::ranges::move(expands_record ? expand_record_function(call, definitions, scope)
+                                       : describe_function_columns(
+                                             call, output_name.empty() ? column_name : output_name),
                         std::back_inserter(relation.columns));
-      item.functions.push_back(
-          {std::move(call), {offset, static_cast<uint32_t>(relation.columns.size() - offset)}});
+      item.functions.push_back({std::move(call),
+                                {offset, static_cast<uint32_t>(relation.columns.size() - offset)},
+                                expands_record});
     }
   }
   if (item.has_ordinality) {
     relation.columns.push_back({make_constant(types::kInt8), "ordinality"});
   }
   item.variables = scope.allocate_columns(relation.columns);
-  relation.is_scalar = relation.columns.size() == 1;
+  relation.is_scalar = relation.columns.size() == 1 && !item.functions[0].expands_record;
   for (RowFunction& function : item.functions) {
     function.variables.first += item.variables.first;
   }

@@ -6,6 +6,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/record.h"
+#include "sql/binder/routine_binder.h"
 #include "sql/binder/traversal.h"
 #include "sql/functions/extensions.h"
 #include "types/compare.h"
@@ -75,17 +76,20 @@ std::vector<std::string> list_argument_names(const Node& node) {
 Expression resolve_call(const Node& node, std::vector<Expression> arguments, Scope& scope) {
   const std::string& name = get_function_name(node);
   const std::vector<std::string> names = list_argument_names(node);
+  const UserOverloads user_overloads = find_user_overloads(node, scope);
   // A type name with one argument, such as text(1), is a cast.
   if (const types::TypeInfo* type = types::find_type_by_name(name);
-      type != nullptr && type->category != types::Category::kPseudo && arguments.size() == 1 &&
-      names.empty() &&
+      type != nullptr && user_overloads.functions.empty() &&
+      type->category != types::Category::kPseudo && arguments.size() == 1 && names.empty() &&
       types::can_cast(arguments[0].type.oid, type->oid, types::CastContext::kExplicit)) {
     coerce_expression(arguments[0], type->oid, scope, types::CastContext::kExplicit);
     return std::move(arguments[0]);
   }
   const ResolvedFunction resolved = scope.state.environment.functions.resolve_function(
-      name, list_types(arguments), names, node["func_variadic"].get_boolean());
-  return make_call(resolved, std::move(arguments), scope);
+      name, list_types(arguments), names, node["func_variadic"].get_boolean(), user_overloads);
+  return resolved.function->routine != nullptr
+             ? make_routine_call(node, resolved, std::move(arguments), scope)
+             : make_call(resolved, std::move(arguments), scope);
 }
 
 // Throws 42809 if a call that is not an aggregate has aggregate syntax.
@@ -245,12 +249,16 @@ Expression bind_aggregate_function(const Node& node, Scope& scope) {
 }
 
 bool is_plain_call(const Node& node, const Scope& scope) {
-  check_function_schema(node, scope.state.environment.catalog);
+  const bool is_user_defined = !find_user_overloads(node, scope).functions.empty();
+  if (!is_user_defined) {
+    check_function_schema(node, scope.state.environment.catalog);
+  }
   if (node["agg_within_group"]) {
     throw_unsupported("WITHIN GROUP");
   }
   const std::string& name = get_function_name(node);
-  return !is_window_function(name) && !scope.state.environment.functions.is_aggregate(name);
+  return is_user_defined ||
+         (!is_window_function(name) && !scope.state.environment.functions.is_aggregate(name));
 }
 
 }  // namespace
@@ -317,7 +325,7 @@ Expression bind_value_function(const Node& node, Scope& scope) {
 
 std::vector<OutputColumn> describe_function_columns(const Expression& call, std::string_view name) {
   if (call.record_fields == nullptr || call.function == nullptr ||
-      !call.function->is_set_returning()) {
+      call.function->output_columns.empty()) {
     return {{make_variable_for(call, 0), std::string(name)}};
   }
   std::vector<OutputColumn> columns;

@@ -256,12 +256,42 @@ bool is_plain_values_list(const Node& select) {
   return select["valuesLists"] && !has_query_modifiers(select);
 }
 
+// For a single row such as VALUES (DEFAULT, new.*).
+std::vector<Expression> bind_expanded_row(const Node& node, const Table& table,
+                                          InsertRowBuilder& builder, Scope& scope) {
+  std::vector<std::optional<Expression>> values;
+  for (const Node& element : node["selectStmt"]["valuesLists"].at(0)) {
+    if (element.has_type("SetToDefault")) {
+      values.emplace_back();
+      continue;
+    }
+    for (OutputColumn& column : bind_columns(element, scope)) {
+      values.emplace_back(std::move(column.expression));
+    }
+    check_column_count(values.size());
+  }
+  const std::vector<const Column*> columns = list_insert_columns(node, table, values.size());
+  for (size_t index = 0; index < columns.size(); ++index) {
+    if (std::optional<Expression>& value = values[index]) {
+      coerce_to_column(*value, *columns[index], scope);
+      builder.set_value(*columns[index], *std::move(value));
+    }
+  }
+  return builder.finish_row();
+}
+
 void bind_insert_rows(const Node& node, Insert& insert, Scope& scope) {
   const ScopedValue visibility(scope.first_visible_relation, scope.relations.size());
   const ScopedValue clause(scope.clause, {"VALUES"});
   const Table& table = *insert.target.table;
   const Node& select = node["selectStmt"];
   InsertRowBuilder builder(node, table, scope);
+  if (const Node& rows = select["valuesLists"];
+      is_plain_values_list(select) && rows.size() == 1 &&
+      std::ranges::any_of(rows.at(0), is_star_expansion)) {
+    insert.rows.push_back(bind_expanded_row(node, table, builder, scope));
+    return;
+  }
   if (is_plain_values_list(select)) {
     const Node& rows = select["valuesLists"];
     check_values_rows(rows);

@@ -27,6 +27,18 @@ const Function kGetField{.name = "get_field", .evaluate = [](const FunctionCall&
                            return call[0].get_record().fields.at(call[1].get_integer());
                          }};
 
+// A variable can hold a value of a row type from before an ALTER TABLE.
+const Function kGetRowField{
+    .name = "get_field", .evaluate = [](const FunctionCall& call) {
+      const types::Record& record = call[0].get_record();
+      const auto index = static_cast<size_t>(call[1].get_integer());
+      if (index >= record.fields.size() || record.field_types[index] != call.result_type.oid) {
+        throw Error(sql_state::kDatatypeMismatch,
+                    "field {} of a row no longer matches the definition of its type", index + 1);
+      }
+      return record.fields[index];
+    }};
+
 // The second argument is true for IS NOT NULL.
 const Function kTestNullFields{
     .name = "test_null_fields", .is_strict = false, .evaluate = [](const FunctionCall& call) {
@@ -109,23 +121,48 @@ Expression make_record(std::vector<OutputColumn> fields) {
   return record;
 }
 
+std::shared_ptr<const std::vector<RecordField>> make_record_fields(const types::RowFields& fields) {
+  auto result = std::make_shared<std::vector<RecordField>>();
+  for (const Value& name : fields.names.get_array().elements) {
+    result->push_back({std::string(name.get_text()), fields.types[result->size()]});
+  }
+  return result;
+}
+
+std::shared_ptr<const std::vector<RecordField>> find_record_fields(const Expression& record,
+                                                                   const Scope& scope) {
+  if (!types::is_row_type(record.type.oid)) {
+    return record.record_fields;
+  }
+  const catalog::Catalog& catalog = scope.state.environment.catalog;
+  // Its fields would have to follow later changes to the table.
+  if (const catalog::Table* table = catalog.find_table(types::get_defining_oid(record.type.oid));
+      table != nullptr &&
+      (scope.state.view_sources != nullptr || !scope.clause.allows_subqueries)) {
+    throw_unsupported(fmt::format("the row type of \"{}\" in a stored definition", table->name));
+  }
+  return make_record_fields(catalog.resolve_row_type(record.type.oid));
+}
+
 std::vector<OutputColumn> expand_record(const Expression& record, const Scope& scope) {
-  if (record.record_fields == nullptr) {
+  const auto fields = find_record_fields(record, scope);
+  if (fields == nullptr) {
     throw Error(sql_state::kWrongObjectType, "cannot select a field from a value of type {}",
                 format_type(record.type));
   }
   if (record.function != &kMakeRecord) {
-    scope.charge_expansion(record, record.record_fields->size());
+    scope.charge_expansion(record, fields->size());
   }
   std::vector<OutputColumn> columns;
-  for (const RecordField& field : *record.record_fields) {
+  for (const RecordField& field : *fields) {
     const size_t index = columns.size();
     if (record.function == &kMakeRecord) {
       columns.push_back({record.arguments[index], field.name});
       continue;
     }
     columns.push_back(
-        {make_internal_call(kGetField, field.type, make_list(record, make_integer(index))),
+        {make_internal_call(types::is_row_type(record.type.oid) ? kGetRowField : kGetField,
+                            field.type, make_list(record, make_integer(index))),
          field.name});
     columns.back().expression.collation = field.collation;
   }
@@ -133,7 +170,7 @@ std::vector<OutputColumn> expand_record(const Expression& record, const Scope& s
 }
 
 Expression make_null_test(Expression operand, bool is_negated) {
-  if (operand.type.oid == types::kRecord) {
+  if (types::is_record_type(operand.type.oid)) {
     return make_internal_call(kTestNullFields, types::kBool,
                               make_list(std::move(operand), make_boolean(is_negated)));
   }

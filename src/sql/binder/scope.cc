@@ -46,6 +46,7 @@ Scope Scope::make_child() {
   check_stack_depth();
   Scope child(state);
   child.parent = this;
+  child.parameter_names = parameter_names;
   child.level = level + 1;
   return child;
 }

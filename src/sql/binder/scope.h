@@ -42,6 +42,8 @@ struct BindState {
   MemoryReservation expansion_memory;
   bool is_rebinding = false;  // The current parse nodes have been bound before.
   std::vector<Oid> named_sequence_oids;
+  std::vector<catalog::RoutinePtr> routines;
+  std::vector<Oid> named_schema_oids;
 };
 
 // The part of a statement that is being bound, and what it may contain.
@@ -130,6 +132,7 @@ struct Scope {
   std::vector<ScopeCommonTable> common_tables;
   const ScopeCommonTable* current_common_table = nullptr;  // The one that is being bound.
   Clause clause;
+  const ParameterNames* parameter_names = nullptr;  // Null in views and stored expressions.
   bool is_in_subquery_expression = false;
   // Both are null outside a SELECT. `query` collects aggregate, window and set-returning calls.
   Query* query = nullptr;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "catalog/catalog.h"
+#include "catalog/routine.h"
 #include "sql/binder/expression.h"
 #include "transaction/lock_mode.h"
 #include "types/datetime_style.h"
@@ -46,6 +47,7 @@ struct CommonTable {
 struct RowFunction {
   Expression call;
   VariableRange variables;
+  bool expands_record = false;  // Each result is a record, with one field per variable.
 };
 
 // An index with expressions, bound to the variables of one reference to its table. The planner
@@ -279,6 +281,11 @@ struct BoundStatement {
   std::vector<Oid> enclosing_view_oids;
   // The regclass literals of the statement's own text that are sequences.
   std::vector<Oid> named_sequence_oids;
+
+  // The user-defined functions that it calls, which own the Function objects of those calls.
+  std::vector<std::shared_ptr<const catalog::Routine>> routines;
+  // The schemas of those that the statement's own text names.
+  std::vector<Oid> named_schema_oids;
   // A constant in place of a parameter could have another value, or could match the definition of
   // an index.
   bool needs_literals = false;

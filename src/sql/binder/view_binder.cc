@@ -118,12 +118,15 @@ const catalog::ViewSource* find_view_source(const Node& node, const BindState& s
 types::Type bind_type_name(const Node& type_name, BindState& state) {
   if (!state.expanding_views.empty()) {
     for (const catalog::ViewSource& source : state.expanding_views.back()->view_sources) {
-      if (source.position == type_name.get_position()) {
+      if (source.position == type_name.get_position() && !source.is_routine) {
         return source.relation_oid;
       }
     }
   }
   const types::Type type = resolve_type_name(type_name, state.environment);
+  if (is_defining_view(state) && types::is_row_type(types::get_scalar_type(type.oid))) {
+    throw_unsupported("a cast to a row type in a view");
+  }
   if (types::is_user_type(type.oid)) {
     record_view_source(type_name, type.oid, {}, state);
   }
@@ -150,6 +153,7 @@ void record_view_source(const Node& node, Oid relation_oid, const ScopeRelation&
     return;
   }
   catalog::ViewSource source{node.get_position(), relation_oid, relation.schema_name};
+  source.is_routine = node.has_type("FuncCall");
   for (const OutputColumn& column : relation.columns) {
     source.columns.push_back(column.attnum);
     source.column_names.push_back(column.name);
@@ -194,6 +198,7 @@ BoundView bind_view_query(const Node& query, const BindEnvironment& environment)
   BindState state{.environment = environment, .view_sources = &view.sources};
   Scope scope(state);
   view.query = bind_query(query, scope);
+  view.routines = std::move(state.routines);
   return view;
 }
 

@@ -1,5 +1,7 @@
+#include "sql/ddl/composite_type.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
+#include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
 #include "sql/parser/statement_name.h"
 
@@ -23,6 +25,10 @@ Oid require_constraint(const catalog::Table& table, const std::string& name) {
   const auto check = std::ranges::find(table.checks, name, &catalog::CheckConstraint::name);
   if (check != table.checks.end()) {
     return check->oid;
+  }
+  if (const auto* trigger = table.find_trigger(name);
+      trigger && trigger->constraint_oid != kInvalidOid) {
+    return trigger->constraint_oid;
   }
   const auto key = std::ranges::find(table.foreign_keys, name, &catalog::ForeignKey::name);
   return key != table.foreign_keys.end() ? key->oid : table.find_index(name)->constraint_oid;
@@ -65,7 +71,12 @@ Target open_target(const std::string& kind, const Node& name, Context& context) 
     return open_column_or_constraint(name.get_strings(), kind == "COLUMN", context);
   }
   if (kind == "TYPE") {
-    return {open_enum(name["names"], kCommentLockMode, context)->oid};
+    const auto* composite = open_composite_type(name["names"], kCommentLockMode, context);
+    return composite != nullptr ? Target{composite->oid, types::get_row_type(composite->oid)}
+                                : Target{open_enum(name["names"], kCommentLockMode, context)->oid};
+  }
+  if (is_routine_keyword(kind)) {
+    return {open_routine(name, kCommentLockMode, context)->oid};
   }
   if (kind == "EXTENSION") {
     const auto [schema, extension] = open_extension(name.get_string(), context);

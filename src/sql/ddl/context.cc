@@ -5,8 +5,10 @@
 #include "sql/ddl/column_options.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
+#include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/stored_sql.h"
 #include "sql/ddl/unicode_migration.h"
+#include "sql/executor/enclosing_write.h"
 #include "transaction/database.h"
 #include "types/identifier.h"
 #include "types/text.h"
@@ -17,18 +19,6 @@ namespace {
 // Lock ids above the range of OIDs.
 constexpr uint64_t kPublicationsLockId = uint64_t{1} << 32;
 constexpr uint64_t kNameLockFlag = uint64_t{1} << 63;
-
-constexpr std::string_view kKindNames[] = {"table", "index", "sequence", "view"};
-
-RelationKind get_relation_kind(const catalog::Relation& relation) {
-  if (relation.sequence != nullptr) {
-    return RelationKind::kSequence;
-  }
-  if (relation.table->is_view()) {
-    return RelationKind::kView;
-  }
-  return relation.is_table() ? RelationKind::kTable : RelationKind::kIndex;
-}
 
 }  // namespace
 
@@ -67,11 +57,19 @@ void Context::apply_change(const catalog::Change& change) {
   if (std::exchange(enables_unicode_rules_, false)) {
     enable_unicode_rules(get_transaction());
   }
+  if (const catalog::Table* table = EnclosingWrite::is_using_table(session_, change.oid)
+                                        ? get_catalog().find_table(change.oid)
+                                        : nullptr) {
+    throw Error(sql_state::kObjectInUse,
+                "cannot change \"{}\" because it is being used by active queries in this session",
+                table->name);
+  }
   check_stored_sql_version(change, *this);
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
     check_reservable_columns(**table);
     lock_used_types(**table, *this);
     lock_used_extensions(**table, *this);
+    lock_used_routines(**table, *this);
   }
   const auto is_secured_object = [&] {
     return !describe_object(*get_transaction().get_catalog(), change.oid).kind.empty();
@@ -142,8 +140,9 @@ void Context::lock_relation(Oid oid, LockMode mode, transaction::WaitPolicy poli
   }
 }
 
-catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind kind,
-                                         LockMode mode, bool is_missing_ok, Privileges privileges,
+catalog::Relation Context::open_relation(const QualifiedName& name,
+                                         std::optional<RelationKind> kind, LockMode mode,
+                                         bool is_missing_ok, Privileges privileges,
                                          transaction::WaitPolicy policy) {
   check_database_name(name);
   // The name can refer to another relation after the wait for the lock.
@@ -153,9 +152,9 @@ catalog::Relation Context::open_relation(const QualifiedName& name, RelationKind
     if (!relation) {
       break;
     }
-    if (kind != RelationKind::kAny && get_relation_kind(relation) != kind) {
+    if (kind && relation.get_kind() != kind) {
       throw Error(sql_state::kWrongObjectType, "\"{}\" is not {} {}", name.name,
-                  kind == RelationKind::kIndex ? "an" : "a", kKindNames[static_cast<int>(kind)]);
+                  kind == RelationKind::kIndex ? "an" : "a", get_kind_name(*kind));
     }
     const Oid oid = relation.table != nullptr ? relation.table->oid : relation.sequence->oid;
     get_authorizer().check_relation_access(oid, privileges);
@@ -233,6 +232,11 @@ void Context::lock_publications() {
 bool Context::reserve_relation_name(Oid schema_oid, std::string_view name, bool is_duplicate_ok) {
   get_authorizer().check_privilege(schema_oid, privilege::kCreate);
   lock_name(schema_oid, name, LockMode::kAccessExclusive);
+  if (get_catalog().find_composite_type(schema_oid, name) != nullptr) {
+    throw_unless_tolerated(
+        is_duplicate_ok, Error(sql_state::kDuplicateTable, "relation \"{}\" already exists", name));
+    return false;
+  }
   if (get_catalog().find_enum(schema_oid, name) != nullptr) {
     throw Error(sql_state::kDuplicateObject, "type \"{}\" already exists", name);
   }

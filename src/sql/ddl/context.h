@@ -15,7 +15,9 @@ namespace walshift::sql::ddl {
 
 using transaction::LockMode;
 
-enum class RelationKind { kTable, kIndex, kSequence, kView, kAny };
+using catalog::RelationKind;
+
+inline constexpr std::optional<RelationKind> kAnyRelationKind;
 
 // Name resolution, locking and catalog updates for one DDL statement. Not thread-safe.
 //
@@ -69,8 +71,8 @@ class Context {
   // Locks the relation (for an index, its table) and returns its current definition. The result is
   // empty only if `is_missing_ok`. Throws 42501 before it locks unless the role has one of
   // `privileges`.
-  catalog::Relation open_relation(const QualifiedName& name, RelationKind kind, LockMode mode,
-                                  bool is_missing_ok = false,
+  catalog::Relation open_relation(const QualifiedName& name, std::optional<RelationKind> kind,
+                                  LockMode mode, bool is_missing_ok = false,
                                   Privileges privileges = privilege::kOwnership,
                                   transaction::WaitPolicy policy = transaction::WaitPolicy::kWait);
   const catalog::Table& open_table(const Node& range_variable, LockMode mode,

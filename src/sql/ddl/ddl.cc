@@ -4,10 +4,13 @@
 
 #include "common/check.h"
 #include "sql/access/privileges.h"
+#include "sql/binder/scope.h"
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/composite_type.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/vacuum.h"
 #include "sql/ddl/view.h"
@@ -58,7 +61,7 @@ std::string execute_lock_table(const Node& statement, Context& context) {
   for (const Node& relation : statement["relations"]) {
     const ddl::QualifiedName name = ddl::read_range_variable(relation);
     const catalog::Relation locked =
-        context.open_relation(name, ddl::RelationKind::kAny, mode, false, privileges,
+        context.open_relation(name, ddl::kAnyRelationKind, mode, false, privileges,
                               statement["nowait"] ? WaitPolicy::kError : WaitPolicy::kWait);
     if (!locked.is_table()) {
       throw Error(sql_state::kWrongObjectType, "\"{}\" is not a table", name.name);
@@ -74,12 +77,15 @@ struct Handler {
   std::string_view node_type;
   std::string (*execute)(const Node&, Context&);
   std::string_view write_command = {};  // For the read-only error. Empty if it does not write.
+  // For the functions that it calls, while it holds copies of catalog objects or rewrites rows.
+  RoutineRestriction restriction = RoutineRestriction::kNoWrite;
 };
 
 constexpr Handler kHandlers[] = {
     {"AlterDefaultPrivilegesStmt", ddl::execute_alter_default_privileges,
      "ALTER DEFAULT PRIVILEGES"},
     {"AlterEnumStmt", ddl::execute_alter_enum, "ALTER TYPE"},
+    {"AlterFunctionStmt", ddl::execute_alter_function, "ALTER FUNCTION"},
     {"AlterOwnerStmt", ddl::execute_alter_owner, "ALTER ... OWNER TO"},
     {"AlterPublicationStmt", ddl::execute_alter_publication, "ALTER PUBLICATION"},
     {"AlterRoleSetStmt", ddl::execute_alter_role_setting, "ALTER ROLE"},
@@ -87,23 +93,27 @@ constexpr Handler kHandlers[] = {
     {"AlterSeqStmt", ddl::execute_alter_sequence, "ALTER SEQUENCE"},
     {"AlterTableStmt", ddl::execute_alter_table, "ALTER TABLE"},
     {"CommentStmt", ddl::execute_comment, "COMMENT"},
-    {"ConstraintsSetStmt", ddl::execute_set_constraints},
+    {"CompositeTypeStmt", ddl::execute_create_composite_type, "CREATE TYPE"},
+    {"ConstraintsSetStmt", ddl::execute_set_constraints, {}, RoutineRestriction::kNoSchemaChange},
     {"CreateEnumStmt", ddl::execute_create_enum, "CREATE TYPE"},
     {"CreateExtensionStmt", ddl::execute_create_extension, "CREATE EXTENSION"},
+    {"CreateFunctionStmt", ddl::execute_create_function, "CREATE FUNCTION"},
     {"CreatePublicationStmt", ddl::execute_create_publication, "CREATE PUBLICATION"},
     {"CreateRoleStmt", ddl::execute_create_role, "CREATE ROLE"},
     {"CreateSchemaStmt", execute_create_schema, "CREATE SCHEMA"},
     {"CreateSeqStmt", ddl::execute_create_sequence, "CREATE SEQUENCE"},
     {"CreateStmt", ddl::execute_create_table, "CREATE TABLE"},
+    {"DoStmt", ddl::execute_do, {}, RoutineRestriction::kNone},
     {"DropRoleStmt", ddl::execute_drop_role, "DROP ROLE"},
-    {"CreateTableAsStmt", ddl::execute_create_table_as, "CREATE TABLE AS"},
+    {"CreateTableAsStmt", ddl::execute_create_table_as, "CREATE TABLE AS",
+     RoutineRestriction::kNoSchemaChange},
     {"DropStmt", ddl::execute_drop, "DROP"},
     {"GrantRoleStmt", ddl::execute_grant_role, "GRANT or REVOKE"},
     {"GrantStmt", ddl::execute_grant, "GRANT or REVOKE"},
     {"IndexStmt", ddl::execute_create_index, "CREATE INDEX"},
     {"LockStmt", execute_lock_table},
     {"RenameStmt", ddl::execute_rename, "ALTER ... RENAME"},
-    {"TruncateStmt", ddl::execute_truncate, "TRUNCATE TABLE"},
+    {"TruncateStmt", ddl::execute_truncate, "TRUNCATE TABLE", RoutineRestriction::kNoSchemaChange},
     {"VacuumStmt", ddl::execute_vacuum},
     {"ViewStmt", ddl::execute_create_view, "CREATE VIEW"},
 };
@@ -131,6 +141,8 @@ std::string execute_ddl(const Statement& statement, SessionContext& session,
   if (is_write) {
     context.lock_character_rules();
   }
+  RoutineRestriction& restriction = session.get_nesting().restriction;
+  const ScopedValue restricted(restriction, std::max(restriction, handler->restriction));
   return handler->execute(*statement.root, context);
 }
 

@@ -16,7 +16,7 @@ struct Statement;
 using QueryStarter =
     std::function<std::unique_ptr<Cursor>(const Statement& query, bool needs_rows)>;
 
-// True if execute_ddl handles `statement`: CREATE, ALTER, DROP, TRUNCATE, LOCK, VACUUM, ANALYZE.
+// True if execute_ddl handles `statement`: CREATE, ALTER, DROP, TRUNCATE, LOCK, DO and the like.
 bool is_ddl_statement(const Node& statement);
 
 // Runs `statement` in the session's transaction and returns its command tag. Takes its own locks,

@@ -1,9 +1,12 @@
 #include <absl/algorithm/container.h>
 
+#include "sql/ddl/composite_type.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/routine.h"
+#include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/statement_name.h"
@@ -23,10 +26,21 @@ void drop_sequence(const catalog::Sequence& sequence, bool is_cascade, Context& 
   context.drop_object(sequence.oid);
 }
 
+std::string describe_table(const catalog::Table& table) {
+  return fmt::format("{} {}", get_kind_name(table.get_kind()), table.name);
+}
+
 // The caller holds the tables' locks.
 void drop_tables(const std::vector<Oid>& oids, bool is_cascade, Context& context) {
   const catalog::Catalog& old_catalog = context.get_catalog();
-  // The tables go first, so that their defaults and foreign keys do not count as dependents.
+  // A function's signature needs its types, so it goes before the tables.
+  for (const Oid oid : oids) {
+    if (const catalog::Table* table = old_catalog.find_table(oid);
+        table != nullptr && old_catalog.has_routines()) {
+      drop_routines_of_type(oid, describe_table(*table), is_cascade, context);
+    }
+  }
+  // The tables go next, so that their defaults and foreign keys do not count as dependents.
   for (const Oid oid : oids) {
     if (const catalog::Table* table = old_catalog.find_table(oid)) {
       context.check_table_not_in_use(*table, "DROP TABLE");
@@ -35,7 +49,7 @@ void drop_tables(const std::vector<Oid>& oids, bool is_cascade, Context& context
   }
   for (const Oid oid : oids) {
     if (const catalog::Table* table = old_catalog.find_table(oid)) {
-      const std::string object = (table->is_view() ? "view " : "table ") + table->name;
+      const std::string object = describe_table(*table);
       drop_referencing_keys(*table, kInvalidOid, object, is_cascade, context);
       drop_dependent_views(oid, 0, object, is_cascade, context);
     }
@@ -94,6 +108,16 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
     }
     return oids;
   };
+  for (const Oid oid : lock_members(context.get_catalog().list_routines(), "function")) {
+    if (const catalog::Routine* routine = context.get_catalog().find_routine(oid)) {
+      drop_routine(*routine, is_cascade, context);
+    }
+  }
+  for (const Oid oid : lock_members(context.get_catalog().get_composite_types(), "type")) {
+    if (const catalog::CompositeType* type = context.get_catalog().find_composite_type(oid)) {
+      drop_composite_type(*type, is_cascade, context);
+    }
+  }
   drop_tables(lock_members(context.get_catalog().list_tables(), "table"), is_cascade, context);
   for (const Oid oid : lock_members(context.get_catalog().list_sequences(), "sequence")) {
     if (const catalog::Sequence* sequence = context.get_catalog().find_sequence(oid)) {
@@ -156,9 +180,17 @@ std::string execute_drop(const Node& statement, Context& context) {
         drop_sequence(*relation.sequence, is_cascade, context);
       }
     } else if (kind == "TYPE") {
-      if (const catalog::Enum* type =
-              open_enum(object["names"], LockMode::kAccessExclusive, context, is_missing_ok)) {
+      if (const auto* composite =
+              open_composite_type(object["names"], LockMode::kAccessExclusive, context)) {
+        drop_composite_type(*composite, is_cascade, context);
+      } else if (const catalog::Enum* type = open_enum(object["names"], LockMode::kAccessExclusive,
+                                                       context, is_missing_ok)) {
         drop_enum(*type, is_cascade, context);
+      }
+    } else if (is_routine_keyword(kind)) {
+      if (const catalog::Routine* routine =
+              open_routine(object, LockMode::kAccessExclusive, context, is_missing_ok)) {
+        drop_routine(*routine, is_cascade, context);
       }
     } else if (kind == "SCHEMA") {
       drop_schema(object.get_string(), is_missing_ok, is_cascade, context);

@@ -3,6 +3,8 @@
 #include <set>
 
 #include "sql/binder/deparse.h"
+#include "sql/ddl/composite_type.h"
+#include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
@@ -50,7 +52,7 @@ EnumOids list_used_types(Table table, Context& context) {
     oids.merge(list_cast_types(*expression, context));
   }
   for (const catalog::ViewSource& source : table.view_sources) {
-    if (!context.get_catalog().find_relation(source.relation_oid)) {
+    if (!source.is_routine && !context.get_catalog().find_relation(source.relation_oid)) {
       add_type(source.relation_oid, oids);
     }
   }
@@ -96,21 +98,13 @@ void drop_dependent_parts(Table table, const catalog::Enum& type, Context& conte
   editor.apply_edits();
 }
 
-// In PostgreSQL each table has a type, so tables and types share their names.
-void reserve_type_name(Oid schema_oid, const std::string& name, Context& context) {
-  context.get_authorizer().check_privilege(schema_oid, privilege::kCreate);
-  context.lock_name(schema_oid, name, LockMode::kAccessExclusive);
-  const catalog::Catalog& catalog = context.get_catalog();
-  if (catalog.find_enum(schema_oid, name) != nullptr ||
-      catalog.find_table(schema_oid, name) != nullptr) {
-    throw Error(sql_state::kDuplicateObject, "type \"{}\" already exists", name);
-  }
-}
-
 // Returns an even OID whose successor is allocated too.
 Oid allocate_enum_oid(Context& context) {
   for (Oid previous = context.allocate_oid();;) {
     const Oid oid = context.allocate_oid();
+    if (oid >= types::kFirstRowTypeOid) {
+      throw Error(sql_state::kProgramLimitExceeded, "OID {} is too large for an enum", oid);
+    }
     if (types::is_enum_type(previous) && oid == types::get_array_type(previous)) {
       return previous;
     }
@@ -157,7 +151,9 @@ const catalog::Enum* open_enum(const Node& names, LockMode mode, Context& contex
     locked_oid = type->oid;
     context.lock_relation(locked_oid, mode);
   }
-  if (types::find_type_by_name(name.name) != nullptr) {
+  if (types::find_type_by_name(name.name) != nullptr ||
+      types::is_row_type(context.get_catalog().resolve_user_type(
+          name.schema_name, name.name, context.get_session().get_search_path()))) {
     throw Error(sql_state::kWrongObjectType, "{} is not an enum", name.name);
   }
   context.throw_unless_tolerated(
@@ -224,6 +220,8 @@ void rename_enum(catalog::Enum type, const std::string& new_name, Context& conte
 }
 
 void drop_enum(const catalog::Enum& type, bool is_cascade, Context& context) {
+  check_no_fields_of_type(type, is_cascade, context);
+  drop_routines_of_type(type.oid, "type " + type.name, is_cascade, context);
   for (const Oid oid : lock_dependent_relations(type.oid, context)) {
     const Table* table = context.get_catalog().find_table(oid);
     if (table == nullptr || !list_used_types(*table, context).contains(type.oid)) {
@@ -232,6 +230,7 @@ void drop_enum(const catalog::Enum& type, bool is_cascade, Context& context) {
     const std::string dependent = (table->is_view() ? "view " : "a part of table ") + table->name;
     context.require_cascade(is_cascade, "type " + type.name, dependent);
     if (table->is_view()) {
+      drop_routines_of_type(oid, dependent, is_cascade, context);
       context.drop_object(oid);
       drop_dependent_views(oid, 0, dependent, is_cascade, context);
     } else {
@@ -250,6 +249,17 @@ void lock_used_types(const Table& table, Context& context) {
   if (!oids.empty() && list_used_types(table, context) != oids) {
     throw Error(sql_state::kUndefinedObject, "a type of \"{}\" was concurrently renamed",
                 table.name);
+  }
+}
+
+void reserve_type_name(Oid schema_oid, const std::string& name, Context& context) {
+  context.get_authorizer().check_privilege(schema_oid, privilege::kCreate);
+  context.lock_name(schema_oid, name, LockMode::kAccessExclusive);
+  const catalog::Catalog& catalog = context.get_catalog();
+  if (catalog.find_enum(schema_oid, name) != nullptr ||
+      catalog.find_composite_type(schema_oid, name) != nullptr ||
+      catalog.find_table(schema_oid, name) != nullptr) {
+    throw Error(sql_state::kDuplicateObject, "type \"{}\" already exists", name);
   }
 }
 

@@ -20,4 +20,7 @@ void drop_enum(const catalog::Enum& type, bool is_cascade, Context& context);
 // Locks the types that `table` uses against DROP and RENAME. Throws 42704 if one no longer exists.
 void lock_used_types(const catalog::Table& table, Context& context);
 
+// Locks a name for a new type. Throws 42710 if a type or a table has it.
+void reserve_type_name(Oid schema_oid, const std::string& name, Context& context);
+
 }  // namespace walshift::sql::ddl

@@ -55,9 +55,9 @@ std::string execute_create_extension(const Node& statement, Context& context) {
   const std::string& name = statement["extname"].get_string();
   const bool is_duplicate_ok = statement["if_not_exists"].get_boolean();
   // Every Rails schema that was dumped from PostgreSQL has this statement.
-  if (name == "plpgsql" && is_duplicate_ok) {
-    context.throw_unless_tolerated(
-        true, Error(sql_state::kFeatureNotSupported, "PL/pgSQL is not supported"));
+  if (name == "plpgsql") {
+    context.throw_unless_tolerated(is_duplicate_ok, Error(sql_state::kDuplicateObject,
+                                                          "extension \"plpgsql\" already exists"));
     return "CREATE EXTENSION";
   }
   const AvailableExtension* available = find_available_extension(name);

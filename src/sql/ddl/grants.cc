@@ -2,7 +2,9 @@
 
 #include "sql/access/privileges.h"
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/composite_type.h"
 #include "sql/ddl/enum.h"
+#include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
 #include "sql/parser/options.h"
 #include "sql/parser/statement_name.h"
@@ -67,16 +69,20 @@ std::vector<Oid> resolve_grant_targets(const Node& statement, Context& context) 
       oids.push_back(kDatabaseOid);
     } else if (keyword == "SCHEMA") {
       oids.push_back(context.open_schema(object.get_string()).oid);
-    } else if (keyword != "TABLE" && keyword != "SEQUENCE") {
+    } else if (keyword != "TABLE" && keyword != "SEQUENCE" && !is_routine_keyword(keyword)) {
       throw_unsupported("a privilege ON " + keyword);
     } else if (statement["targtype"].get_string() == "ACL_TARGET_OBJECT") {
-      oids.push_back(open_secured_relation(object, keyword, LockMode::kAccessShare, false,
-                                           privilege::kNone, context));
+      oids.push_back(is_routine_keyword(keyword)
+                         ? open_routine(object, LockMode::kAccessShare, context)->oid
+                         : open_secured_relation(object, keyword, LockMode::kAccessShare, false,
+                                                 privilege::kNone, context));
     } else {
       const Oid schema_oid = context.open_schema(object.get_string()).oid;
       context.get_authorizer().check_privilege(schema_oid, privilege::kUsage);
       if (keyword == "TABLE") {
         append_schema_relations(schema_oid, context.get_catalog().list_tables(), oids);
+      } else if (is_routine_keyword(keyword)) {
+        append_schema_relations(schema_oid, context.get_catalog().list_routines(), oids);
       } else {
         append_schema_relations(schema_oid, context.get_catalog().list_sequences(), oids);
       }
@@ -126,21 +132,29 @@ std::vector<Oid> open_grantees(const Node& statement, Context& context) {
   return grantee_oids;
 }
 
+// The grants of a new object if its owner has no default grants, in the order of the grantees.
+std::vector<Grant> list_built_in_grants(const SecuredObject& object, Oid owner_oid) {
+  std::vector<Grant> grants;
+  change_grant(grants, kPublicRoleOid, object.default_public_privileges, /*is_grant=*/true);
+  change_grant(grants, owner_oid, object.grantable_privileges, /*is_grant=*/true);
+  return grants;
+}
+
 // Applies the GrantStmt `action` to the default grants of a role for objects like `prototype`.
 void change_default_grants(const Node& action, const SecuredObject& prototype, Oid role_oid,
                            Context& context) {
   const std::vector<Oid> grantee_oids = open_grantees(action, context);
   catalog::Role role = context.lock_role(role_oid);
-  const Privileges built_in_privileges =
-      prototype.schema_oid == kInvalidOid ? prototype.grantable_privileges : privilege::kNone;
+  const std::vector<Grant> built_in_grants = prototype.schema_oid == kInvalidOid
+                                                 ? list_built_in_grants(prototype, role_oid)
+                                                 : std::vector<Grant>();
   auto entry = std::ranges::find_if(role.default_grants, [&](const catalog::DefaultGrants& other) {
     return other.schema_oid == prototype.schema_oid && other.object_kind == prototype.kind;
   });
   if (entry == role.default_grants.end()) {
     entry = role.default_grants.insert(
         entry, catalog::DefaultGrants{context.allocate_oid(), prototype.schema_oid,
-                                      std::string(prototype.kind)});
-    change_grant(entry->grants, role_oid, built_in_privileges, /*is_grant=*/true);
+                                      std::string(prototype.kind), built_in_grants});
   }
   std::vector<Grant>& grants = entry->grants;
   for (const Oid grantee_oid : grantee_oids) {
@@ -148,11 +162,7 @@ void change_default_grants(const Node& action, const SecuredObject& prototype, O
                  action["is_grant"].get_boolean());
   }
   std::ranges::sort(grants, {}, &Grant::grantee_oid);
-  const bool is_built_in = built_in_privileges == privilege::kNone
-                               ? grants.empty()
-                               : grants.size() == 1 && grants[0].grantee_oid == role_oid &&
-                                     grants[0].privileges == built_in_privileges;
-  if (is_built_in) {
+  if (grants == built_in_grants) {
     role.default_grants.erase(entry);
   }
   context.put_object(std::move(role));
@@ -171,8 +181,7 @@ void initialize_access(Oid object_oid, Oid owner_oid, Context& context) {
                                    ? *find_role(context.get_catalog(), owner_oid)
                                    : context.lock_role(owner_oid);
   const SecuredObject object = describe_object(context.get_catalog(), object_oid);
-  catalog::ObjectAccess access{object_oid, owner_oid};
-  change_grant(access.grants, owner_oid, object.grantable_privileges, /*is_grant=*/true);
+  catalog::ObjectAccess access{object_oid, owner_oid, list_built_in_grants(object, owner_oid)};
   bool needs_entry =
       owner_oid != kInitialRoleOid || context.get_catalog().find_access(object_oid) != nullptr;
   std::vector<Grant> schema_grants;
@@ -240,6 +249,10 @@ std::string execute_alter_default_privileges(const Node& statement, Context& con
   static const std::map<std::string, SecuredObject> kPrototypes = {
       {"TABLE", {.kind = "table", .grantable_privileges = privilege::kAllOnTable}},
       {"SEQUENCE", {.kind = "sequence", .grantable_privileges = privilege::kAllOnSequence}},
+      {"FUNCTION",
+       {.kind = "function",
+        .grantable_privileges = privilege::kExecute,
+        .default_public_privileges = privilege::kExecute}},
       {"SCHEMA", {.kind = "schema", .grantable_privileges = privilege::kAllOnSchema}}};
   const Node& action = statement["action"];
   check_grant_clauses(action);
@@ -284,7 +297,8 @@ std::string execute_alter_default_privileges(const Node& statement, Context& con
 
 std::string execute_alter_owner(const Node& statement, Context& context) {
   const std::string keyword = describe_enumerator(statement["objectType"].get_string());
-  if (keyword != "SCHEMA" && keyword != "PUBLICATION" && keyword != "TYPE") {
+  if (keyword != "SCHEMA" && keyword != "PUBLICATION" && keyword != "TYPE" &&
+      !is_routine_keyword(keyword)) {
     throw_unsupported(fmt::format("ALTER {} ... OWNER TO", keyword));
   }
   const std::string& name = statement["object"].get_string();
@@ -295,10 +309,16 @@ std::string execute_alter_owner(const Node& statement, Context& context) {
     context.get_authorizer().check_privilege(oid, privilege::kOwnership);
     check_transfer(owner, context.get_session().get_role_oid(), kDatabaseOid, context);
     assign_owner(oid, owner.oid, context);
-  } else if (keyword == "TYPE") {
-    const catalog::Enum& type = *open_enum(statement["object"], kGrantLockMode, context);
-    check_transfer(owner, owner.oid, type.schema_oid, context);
-    assign_owner(type.oid, owner.oid, context);
+  } else if (keyword != "PUBLICATION") {
+    const Node& name_node = statement["object"];
+    const auto* composite =
+        keyword == "TYPE" ? open_composite_type(name_node, kGrantLockMode, context) : nullptr;
+    const Oid oid = composite != nullptr ? composite->oid
+                    : keyword == "TYPE"  ? open_enum(name_node, kGrantLockMode, context)->oid
+                                         : open_routine(name_node, kGrantLockMode, context)->oid;
+    check_transfer(owner, owner.oid, describe_object(context.get_catalog(), oid).schema_oid,
+                   context);
+    assign_owner(oid, owner.oid, context);
   } else {
     const catalog::Publication& publication = *open_publication(name, context);
     check_transfer(owner, owner.oid, kDatabaseOid, context);

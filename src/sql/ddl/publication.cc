@@ -62,7 +62,8 @@ void apply_options(Publication& publication, const Node& options, const Context&
 
 bool is_user_defined(const Expression& node) {
   return types::is_user_type(node.type.oid) ||
-         (node.function != nullptr && find_extension_of_function(node.function->name) != nullptr);
+         (node.function != nullptr && (node.function->routine != nullptr ||
+                                       find_extension_of_function(node.function->name) != nullptr));
 }
 
 // PostgreSQL has no function for such a cast, and converts the value's text.
@@ -127,7 +128,7 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
       throw Error(sql_state::kFeatureNotSupported, "invalid publication WHERE expression")
           .with_detail(
               "Mutable functions and casts, casts between text and other types, subscripts, "
-              "extensions and user-defined types are not allowed.");
+              "extensions, and user-defined types and functions are not allowed.");
     }
     reject_oidvector(bound.expression, "a row filter");
     reject_variable_abbreviations(bound.expression, "a row filter");

@@ -12,6 +12,15 @@ namespace {
 // The functions of an extension are absent, because CREATE EXTENSION needs that version.
 constexpr std::string_view kVersion4FunctionNames[] = {
     "acldefault",
+    "has_function_privilege",
+    "json_populate_record",
+    "json_populate_recordset",
+    "json_to_record",
+    "json_to_recordset",
+    "jsonb_populate_record",
+    "jsonb_populate_recordset",
+    "jsonb_to_record",
+    "jsonb_to_recordset",
     "ntile",
     "pg_available_extensions",
     "pg_blocking_pids",
@@ -19,6 +28,7 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "pg_control_checkpoint",
     "pg_control_system",
     "pg_current_snapshot",
+    "pg_get_functiondef",
     "pg_get_sequence_data",
     "pg_is_wal_replay_paused",
     "pg_last_xact_replay_timestamp",
@@ -89,15 +99,18 @@ void check_stored_sql_version(const catalog::Change& change, const Context& cont
     for (const std::string* expression : list_stored_expressions(table)) {
       check_names(*parse_expression(*expression), context);
     }
-    if (table.is_view()) {
-      check_names(*parse_sql(table.view_query).front().root, context);
-    }
   } else if (const auto* publication = std::get_if<catalog::PublicationPtr>(&change.object)) {
     for (const catalog::PublicationTable& entry : (*publication)->tables) {
       if (!entry.row_filter.empty()) {
         check_names(*parse_expression(entry.row_filter), context);
       }
     }
+  }
+}
+
+void check_sql_version(const Node& node, const Context& context) {
+  if (context.get_transaction().get_database().get_cluster_version() < kFormatVersion4) {
+    check_names(node, context);
   }
 }
 

@@ -8,4 +8,7 @@ namespace walshift::sql::ddl {
 // lacks. Such a member could neither write to the table nor evaluate its row filter.
 void check_stored_sql_version(const catalog::Change& change, const Context& context);
 
+// Likewise for a view's query.
+void check_sql_version(const Node& node, const Context& context);
+
 }  // namespace walshift::sql::ddl

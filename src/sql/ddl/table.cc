@@ -2,9 +2,11 @@
 
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/column_options.h"
+#include "sql/ddl/composite_type.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/view.h"
@@ -217,7 +219,7 @@ std::string execute_alter_table(const Node& statement, Context& context) {
         type == "AT_AddColumn" || (type == "AT_AddConstraint" && command["def"]["indexname"]);
   }
   if (const catalog::Relation relation =
-          context.open_relation(read_range_variable(statement["relation"]), RelationKind::kAny,
+          context.open_relation(read_range_variable(statement["relation"]), kAnyRelationKind,
                                 lock_mode, statement["missing_ok"].get_boolean(),
                                 privilege::kOwnership, choose_wait_policy(is_online))) {
     check_alterable(relation, statement);
@@ -275,6 +277,18 @@ std::string execute_rename(const Node& statement, Context& context) {
     rename_publication(statement["object"].get_string(), new_name, context);
     return "ALTER PUBLICATION";
   }
+  if (const std::string keyword = describe_enumerator(type); is_routine_keyword(keyword)) {
+    rename_routine(*open_routine(statement["object"], LockMode::kAccessExclusive, context),
+                   new_name, context);
+    return "ALTER " + keyword;
+  }
+  if (const auto* composite =
+          type == "OBJECT_TYPE"
+              ? open_composite_type(statement["object"], LockMode::kAccessExclusive, context)
+              : nullptr) {
+    rename_composite_type(*composite, new_name, context);
+    return "ALTER TYPE";
+  }
   if (type == "OBJECT_TYPE") {
     rename_enum(*open_enum(statement["object"], LockMode::kAccessExclusive, context), new_name,
                 context);
@@ -290,9 +304,9 @@ std::string execute_rename(const Node& statement, Context& context) {
     throw_unsupported(fmt::format("ALTER {} ... RENAME", keyword));
   }
   // ALTER TABLE and ALTER INDEX rename a relation of any kind.
-  const RelationKind kind = keyword == "VIEW" && !is_column ? RelationKind::kView
-                            : keyword == "SEQUENCE"         ? RelationKind::kSequence
-                                                            : RelationKind::kAny;
+  const std::optional<RelationKind> kind = keyword == "VIEW" && !is_column ? RelationKind::kView
+                                           : keyword == "SEQUENCE"         ? RelationKind::kSequence
+                                                                           : kAnyRelationKind;
   const QualifiedName name = read_range_variable(statement["relation"]);
   const auto open_relation = [&](LockMode mode) {
     return context.open_relation(name, kind, mode, statement["missing_ok"].get_boolean());

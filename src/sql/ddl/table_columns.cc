@@ -106,6 +106,9 @@ void check_column_type(std::string_view column_name, types::Type type) {
   }
   // An OID alias's text depends on the current catalog, which a decoder of older WAL cannot use.
   // A node of format 1 cannot read the other two.
+  if (types::is_row_type(base_type)) {
+    throw_unsupported("a column of a row type or composite type");
+  }
   if (types::is_oid_alias_type(base_type) || base_type == types::kTid ||
       base_type == types::kPgSnapshot) {
     throw_unsupported(fmt::format("a column of type {}", types::format_type(type)));

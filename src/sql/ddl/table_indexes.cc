@@ -38,6 +38,9 @@ void TableEditor::bind_index_expressions(catalog::Index& index) {
       throw Error(sql_state::kInvalidObjectDefinition, "functions in {} must be marked IMMUTABLE",
                   clause_name);
     }
+    if (calls_routine(bound.expression)) {
+      throw_unsupported(fmt::format("a user-defined function in an {}", clause_name));
+    }
     reject_oidvector(bound.expression, fmt::format("an {}", clause_name));
     reject_variable_abbreviations(bound.expression, fmt::format("an {}", clause_name));
     text = resolve_time_literals(text, bound.expression, context_.get_session());

@@ -40,7 +40,7 @@ std::vector<Oid> list_target_oids(const Node& statement, Context& context) {
   std::vector<Oid> oids;
   for (const Node& relation : statement["rels"]) {
     const catalog::Relation match =
-        context.open_relation(read_range_variable(relation["relation"]), RelationKind::kAny,
+        context.open_relation(read_range_variable(relation["relation"]), kAnyRelationKind,
                               LockMode::kAccessShare, false, privilege::kNone);
     if (match.is_table()) {
       resolve_columns(*match.table, relation["va_cols"].get_strings());

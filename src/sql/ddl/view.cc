@@ -6,6 +6,8 @@
 
 #include "sql/binder/collation.h"
 #include "sql/binder/traversal.h"
+#include "sql/ddl/routine_dependencies.h"
+#include "sql/ddl/stored_sql.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/parser/lexer.h"
@@ -78,11 +80,16 @@ void collect_literals(Query& query, Expression& literals) {
 
 // Fills the columns, query and sources of `view`, and locks the sources.
 void define_view(Table& view, const Node& statement, Context& context) {
+  check_sql_version(statement["query"], context);
   BoundView bound;
   for (const catalog::Catalog* catalog = nullptr; catalog != &context.get_catalog();) {
     catalog = &context.get_catalog();
     bound = bind_view_query(statement["query"], context.make_bind_environment());
     for (const catalog::ViewSource& source : bound.sources) {
+      if (source.is_routine) {
+        context.get_authorizer().check_privilege(
+            catalog->find_routine(source.relation_oid)->schema_oid, privilege::kUsage);
+      }
       if (catalog->find_table(source.relation_oid) != nullptr) {
         context.get_authorizer().check_relation_access(source.relation_oid, privilege::kNone);
         context.lock_relation(source.relation_oid, LockMode::kAccessShare);
@@ -163,6 +170,7 @@ void drop_matching_views(const ViewPredicate& is_dependent, std::string_view obj
       if (const Table* view = context.get_catalog().find_table(oid);
           view != nullptr && is_match(*view)) {
         context.require_cascade(is_cascade, description, "view " + view->name);
+        drop_routines_of_type(oid, "view " + view->name, is_cascade, context);
         context.drop_object(oid);
         queue.emplace_back([view](const Table& other) { return depends_on(other, view->oid); },
                            "view " + view->name);

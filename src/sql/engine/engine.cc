@@ -209,6 +209,16 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
   return plan;
 }
 
+PlanPtr Engine::find_current_plan(std::string_view text, std::span<const Oid> parameter_oids,
+                                  SessionContext& session) const {
+  PlanCache::Entry plan = plan_cache_->find_plan(text, parameter_oids, session.get_search_path());
+  const types::FormatOptions& options = session.get_format_options();
+  return plan && plan->is_valid_in(options.time_zone, options.datetime_style) &&
+                 plan->is_current(session)
+             ? std::move(plan)
+             : nullptr;
+}
+
 std::shared_ptr<const Statement> Engine::find_cached_statement(std::string_view text) const {
   const PlanCache::Entry plan = plan_cache_->find_any_plan(text);
   return plan ? std::shared_ptr<const Statement>(plan, &plan->get_statement()) : nullptr;

@@ -102,6 +102,10 @@ class Engine {
   PlanPtr prepare(const Statement& statement, std::span<const Oid> parameter_oids,
                   SessionContext& session, const LiteralSettings& literal_settings = {});
 
+  // Returns the cached plan of `text` if it is current, without locking its tables. Otherwise null.
+  PlanPtr find_current_plan(std::string_view text, std::span<const Oid> parameter_oids,
+                            SessionContext& session) const;
+
   // Returns a statement that was prepared earlier from exactly `text`, or nullptr.
   std::shared_ptr<const Statement> find_cached_statement(std::string_view text) const;
 

@@ -50,7 +50,7 @@ std::unique_ptr<Cursor> StatementPlan::explain_body(const PlanPtr& self,
   ExplainOptions options = *explain_;
   options.has_child_statistics =
       std::ranges::all_of(required_privileges_, [&](const RequiredPrivilege& required) {
-        return required.view_oid == kInvalidOid || can_read_relation(required.table_oid, session);
+        return required.view_oid == kInvalidOid || can_read_relation(required.object_oid, session);
       });
   options.has_costs &= options.has_child_statistics;
   return std::make_unique<MaterializedCursor>("EXPLAIN",

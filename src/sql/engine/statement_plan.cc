@@ -7,7 +7,9 @@
 #include "runtime/interruptible_job.h"
 #include "runtime/task.h"
 #include "sql/access/redaction.h"
+#include "sql/binder/scope.h"
 #include "sql/binder/statement_body.h"
+#include "sql/executor/enclosing_write.h"
 #include "sql/executor/modify.h"
 #include "sql/executor/stored_cursor.h"
 #include "sql/planner/effect_check.h"
@@ -61,11 +63,13 @@ class QueryCursor final : public Cursor, public TableReader {
   ~QueryCursor() override { std::erase(readers_, this); }
 
   bool is_reading_table(Oid table_oid) const override {
-    return !is_at_end_ && static_cast<const StatementPlan&>(*source_.owner).uses_table(table_oid);
+    return (!is_at_end_ || is_fetching_) &&
+           static_cast<const StatementPlan&>(*source_.owner).uses_table(table_oid);
   }
 
   bool fetch_row() override {
     is_at_end_ = true;  // A cursor whose fetch throws never reads again.
+    const ScopedValue is_fetching(is_fetching_, true);
     // Other statements of the transaction can run between two fetches.
     const transaction::StatementView& view = transaction_.get_visibility().get_view();
     if (view.snapshot != view_.snapshot || view.write_count != view_.write_count ||
@@ -106,6 +110,7 @@ class QueryCursor final : public Cursor, public TableReader {
   RowStream rows_;
   uint64_t row_count_ = 0;
   bool is_at_end_ = false;
+  bool is_fetching_ = false;
 };
 
 // FOR UPDATE and FOR SHARE omit the rows that their statement has written. So this runs each WITH
@@ -148,13 +153,21 @@ void complete_locking_queries(const BoundStatement& statement, const CommonTable
   }
 }
 
-BoundStatement bind_and_rewrite(const Node& root, const std::optional<ExplainOptions>& explain,
+BoundStatement bind_and_rewrite(const Statement& statement,
+                                const std::optional<ExplainOptions>& explain,
                                 const BindEnvironment& environment,
                                 std::span<const Oid> parameter_oids) {
-  BoundStatement bound =
-      bind_statement(explain ? root["query"] : root, environment, parameter_oids);
+  const Node& root = *statement.root;
+  BoundStatement bound = bind_statement(explain ? root["query"] : root, environment, parameter_oids,
+                                        statement.parameter_names.get());
   check_statement_effects(bound, /*discards_rows=*/explain && explain->analyzes);
   return rewrite_statement(std::move(bound));
+}
+
+bool is_single_value(const Query& query, const Usage& usage) {
+  return !query.from && !query.where && !query.late_filter && !query.is_grouped &&
+         query.windows.empty() && query.row_functions.empty() && query.outputs.size() == 1 &&
+         query.visible_count == 1 && !query.offset && !query.limit && usage.subplans.empty();
 }
 
 std::vector<ResultColumn> list_result_columns(std::span<const OutputColumn> outputs) {
@@ -174,7 +187,7 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
       search_path_(environment.search_path.begin(), environment.search_path.end()),
       catalog_instance_id_(environment.catalog.get_instance_id()),
       explain_(parse_explain_options(*statement_.root)),
-      bound_(bind_and_rewrite(*statement_.root, explain_, environment, parameter_oids)) {
+      bound_(bind_and_rewrite(statement_, explain_, environment, parameter_oids)) {
   target_ = find_target(bound_.body);
   target_item_ = make_target_item(bound_.body);
   const auto* query = std::get_if<Query>(&bound_.body);
@@ -197,19 +210,22 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
   locks_rows_ = !row_locked_tables.empty();
   locks_scanned_rows_ = locks_rows_;
   absl::flat_hash_set<Oid> seen_tables;
+  bool runs_user_code = !bound_.routines.empty();
   for (const StatementBody* body : list_bodies(bound_)) {
     locks_scanned_rows_ |= make_target_item(*body).locks_rows;
     if (const ModifyTarget* target = find_target(*body)) {
       seen_tables.insert(target->table->oid);
+      runs_user_code |= !target->table->triggers.empty();
       table_locks_.push_back({target->table->oid, LockMode::kRowExclusive});
     }
   }
+  target_count_ = table_locks_.size();
   try {
     check_replica_identity(environment.catalog);
   } catch (const Error&) {
     lacks_replica_identity_ = true;
   }
-  if (const auto* update = std::get_if<Update>(&bound_.body)) {
+  if (const auto* update = std::get_if<Update>(&bound_.body); update && !runs_user_code) {
     reservation_ = plan_reservation(*update);
   }
   for (const auto& table : bound_.tables) {
@@ -219,9 +235,21 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
                                               : LockMode::kAccessShare});
     }
   }
+  if (runs_user_code) {
+    std::ranges::transform(table_locks_, std::back_inserter(protected_table_oids_),
+                           &TableLock::table_oid);
+  }
+  if (query != nullptr && !explain_ && required_privileges_.empty() &&
+      is_single_value(*query, usage)) {
+    simple_expression_ = &query->outputs[0].expression;
+  }
   has_source_tables_ = target_ != nullptr && bound_.writing_tables.empty()
                            ? table_locks_.size() > 1 || usage.reads_virtual_table
                            : !table_locks_.empty();
+  // A function that is not volatile reads with the statement's snapshot.
+  has_source_tables_ |= std::ranges::any_of(bound_.routines, [](const auto& routine) {
+    return routine->volatility != catalog::RoutineVolatility::kVolatile;
+  });
   if (explain_) {
     result_columns_ = {{"QUERY PLAN", explain_->is_json ? types::kJson : types::kText}};
   }
@@ -294,9 +322,12 @@ void StatementPlan::check_privileges(SessionContext& session) const {
     if (required.view_oid != kInvalidOid) {
       const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
       Authorizer(session, get_owner_oid(catalog, required.view_oid))
-          .check_privilege(required.table_oid, required.privilege);
+          .check_privilege(required.object_oid, required.privilege);
     } else if (session.get_role_oid() != kInitialRoleOid) {
-      Authorizer(session).check_relation_access(required.table_oid, required.privilege);
+      const Authorizer authorizer(session);
+      required.is_relation
+          ? authorizer.check_relation_access(required.object_oid, required.privilege)
+          : authorizer.check_privilege(required.object_oid, required.privilege);
     }
   }
 }
@@ -333,6 +364,10 @@ std::unique_ptr<Cursor> StatementPlan::execute_body(
     };
     std::unique_ptr<Cursor> result;
     try {
+      std::optional<EnclosingWrite> enclosing_write;
+      if (!protected_table_oids_.empty()) {
+        enclosing_write.emplace(session, protected_table_oids_, target_count_);
+      }
       Execution execution(session, plan.subplans, plan.variable_count, std::move(parameters));
       execution.set_statistics(statistics);
       result = bound_.writing_tables.empty() ? modify_table(plan.root, execution)
@@ -437,6 +472,8 @@ uint64_t StatementPlan::insert_rows(const Engine::ParameterReader& read_paramete
   check_privileges(session);
   Execution execution(session, fixed_plan_->subplans, fixed_plan_->variable_count,
                       types::Row(bound_.parameter_types.size()));
+  const EnclosingWrite enclosing_write(session, protected_table_oids_,
+                                       protected_table_oids_.empty() ? 0 : target_count_);
   TableWriter writer(*target_, execution);
   while (read_parameters(execution.get_parameters())) {
     writer.execute_insert(std::get<Insert>(bound_.body), fixed_plan_->root);

@@ -68,6 +68,10 @@ class StatementPlan final : public Plan {
 
   bool uses_table(Oid table_oid) const;
 
+  // Returns the only value of a query that needs no snapshot, lock or privilege, or else nullptr.
+  const Expression* find_simple_expression() const { return simple_expression_; }
+  size_t get_variable_count() const { return bound_.variable_types.size(); }
+
   // Can change the transaction's catalog, so check is_current afterward.
   void lock_tables(transaction::Transaction& transaction) const;
 
@@ -119,6 +123,10 @@ class StatementPlan final : public Plan {
   bool lacks_replica_identity_ = false;
   bool locks_rows_ = false;  // The statement has a locking clause.
   std::vector<TableLock> table_locks_;
+  // If it writes and can run user-defined code: the OIDs of table_locks_, with the targets first.
+  std::vector<Oid> protected_table_oids_;
+  size_t target_count_ = 0;
+  const Expression* simple_expression_ = nullptr;
   std::shared_ptr<const ReservationPlan> reservation_;  // Null unless an UPDATE can reserve rows.
   std::vector<RequiredPrivilege> required_privileges_;
   std::vector<ResultColumn> result_columns_;

@@ -1,6 +1,7 @@
 #include "sql/engine/statement_privileges.h"
 
 #include <algorithm>
+#include <set>
 
 #include "sql/binder/statement_body.h"
 #include "sql/planner/usage.h"
@@ -29,7 +30,7 @@ std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& st
     // Each reference to a table has its own entry, so any other reference still needs SELECT.
     if (!is_read) {
       required.erase(std::ranges::find_if(required, [&](const RequiredPrivilege& each) {
-        return each.table_oid == target.table->oid && each.view_oid == kInvalidOid;
+        return each.object_oid == target.table->oid && each.view_oid == kInvalidOid;
       }));
     }
     required.push_back({target.table->oid, privilege});
@@ -52,6 +53,14 @@ std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& st
   }
   for (const Oid oid : statement.named_sequence_oids) {
     required.push_back({oid, privilege::kNone});
+  }
+  for (const Oid oid :
+       std::set(statement.named_schema_oids.begin(), statement.named_schema_oids.end())) {
+    required.push_back({.object_oid = oid, .privilege = privilege::kUsage, .is_relation = false});
+  }
+  for (const catalog::RoutinePtr& routine : statement.routines) {
+    required.push_back(
+        {.object_oid = routine->oid, .privilege = privilege::kExecute, .is_relation = false});
   }
   for (const Oid oid : usage.row_locked_tables) {
     required.push_back({oid, privilege::kUpdate});

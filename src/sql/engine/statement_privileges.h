@@ -11,9 +11,10 @@ namespace walshift::sql {
 class Usage;
 
 struct RequiredPrivilege {
-  Oid table_oid = kInvalidOid;
+  Oid object_oid = kInvalidOid;
   Privileges privilege = privilege::kNone;
   Oid view_oid = kInvalidOid;  // If set, that view's owner needs the privilege instead.
+  bool is_relation = true;     // Otherwise a function or a schema.
 };
 
 // `usage` is that of the whole statement.

@@ -181,7 +181,7 @@ types::Row evaluate_arguments(const Expression& expression, Execution& execution
 
 // True if an evaluation of `condition`, even a failed one, leaves no state behind.
 bool is_stateless(const Expression& condition) {
-  return !is_volatile(condition) &&
+  return !is_volatile(condition) && !calls_routine(condition) &&
          !contains_node(condition, [](const Expression& node) { return node.query != nullptr; });
 }
 

@@ -12,6 +12,7 @@
 #include "sql/access/privileges.h"
 #include "sql/access/redaction.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/scope.h"
 #include "sql/executor/modify.h"
 #include "sql/executor/subquery.h"
 #include "sql/parser/parser.h"
@@ -471,8 +472,13 @@ class Enforcer {
     if (writes_child(action)) {
       // The child's defaults and CHECK constraints are its owner's code, which the role that wrote
       // the parent has not chosen to run.
+      const absl::Cleanup restore_role = [this, owner_oid = session_.get_acting_owner()] {
+        session_.set_acting_owner(owner_oid);
+      };
       session_.set_acting_owner(get_owner_oid(*transaction_.get_catalog(), reference.child->oid));
-      const absl::Cleanup restore_role = [this] { session_.set_acting_owner(kInvalidOid); };
+      RoutineRestriction& restriction = session_.get_nesting().restriction;
+      const ScopedValue restricted(restriction,
+                                   std::max(restriction, RoutineRestriction::kNoSchemaChange));
       ActionWriter& writer =
           writers_.try_emplace({key.oid, is_delete}, reference, is_delete, session_).first->second;
       const RowLockMode mode = deletes_children ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;

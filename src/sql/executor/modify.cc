@@ -4,6 +4,7 @@
 
 #include "common/activity_counters.h"
 #include "runtime/task.h"
+#include "sql/executor/enclosing_write.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/update_reserver.h"
 #include "sql/planner/reservation_planner.h"
@@ -42,7 +43,7 @@ bool may_read_row(const Expression& expression) {
 }
 
 bool is_repeatable(const Expression& expression) {
-  return !is_volatile(expression) &&
+  return !is_volatile(expression) && !calls_routine(expression) &&
          !contains_node(expression, [](const Expression& node) { return node.query != nullptr; });
 }
 
@@ -81,7 +82,10 @@ void TableWriter::execute_insert(const Insert& insert, const Operator& source) {
 void TableWriter::execute_update(const Update& update, const Operator& source,
                                  const ReservationPlan* reservation) {
   std::optional<UpdateReserver> reserver;
-  if (reservation != nullptr) {
+  // An enclosing statement can hold a locked version of the row, which would lack the reservation.
+  if (const SessionContext& session = execution_.get_session();
+      reservation != nullptr && session.get_nesting().restriction == RoutineRestriction::kNone &&
+      !EnclosingWrite::is_writing_table(session, table_.oid)) {
     reserver.emplace(*reservation, execution_);
   }
   for (RowStream rows = source.open_stream(execution_); rows.advance();) {
@@ -110,6 +114,7 @@ void TableWriter::execute_delete(const Operator& source) {
 
 void TableWriter::delete_row(const transaction::LockedRow& row) {
   transaction_.get_writer().delete_row(table_, row);
+  EnclosingWrite::record_row(execution_.get_session(), table_.oid, row.key);
   count_activity(table_.oid, TableActivity::kDeletedRows);
   record_key_change(row.values, {});
   finish_row();
@@ -193,6 +198,7 @@ void TableWriter::update_row(const transaction::LockedRow& row,
   }
   compute_new_values(row.values, assignments);
   transaction_.get_writer().update_row(table_, row, new_values_);
+  EnclosingWrite::record_row(execution_.get_session(), table_.oid, row.key);
   count_activity(table_.oid, TableActivity::kUpdatedRows);
   record_key_change(row.values, new_values_);
   finish_row();

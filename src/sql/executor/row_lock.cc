@@ -1,6 +1,7 @@
 #include "sql/executor/row_lock.h"
 
 #include "common/activity_counters.h"
+#include "sql/executor/enclosing_write.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/update_reserver.h"
 
@@ -53,6 +54,7 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
       *item->table, *key, item->wait_policy, item->lock_mode);
   counter.count_scan();
   if (!row || row->is_written_by_statement) {
+    EnclosingWrite::check_skipped_row(execution.get_session(), *key);
     co_return;
   }
   counter.count_row();
@@ -83,6 +85,7 @@ bool lock_targets(const LockRows& step, Execution& execution,
     row = execution.get_transaction().get_row_locker().lock_scanned_row(
         *item->table, key, item->wait_policy, item->lock_mode);
     if (!row || row->is_written_by_statement) {
+      EnclosingWrite::check_skipped_row(execution.get_session(), key);
       return false;
     }
     if (row->is_newer_than_snapshot) {

@@ -9,14 +9,41 @@
 #include "sql/executor/evaluator.h"
 #include "sql/executor/spill_queue.h"
 #include "sql/virtual_table.h"
+#include "types/cast.h"
 
 namespace walshift::sql {
 namespace {
 
+// A NULL result has only NULL fields.
+void store_record_fields(const types::Value& result, const RowFunction& function,
+                         Execution& execution) {
+  const std::span<types::Value> variables = execution.get_variables(function.variables);
+  if (result.is_null()) {
+    return static_cast<void>(std::ranges::fill(variables, types::Value()));
+  }
+  constexpr auto kContext = types::CastContext::kAssignment;
+  const types::Record& record = result.get_record();
+  const std::vector<RecordField>& fields = *function.call.record_fields;
+  if (!std::ranges::equal(record.field_types, fields, [](Oid source, const RecordField& field) {
+        return types::can_cast(source, field.type.oid, kContext);
+      })) {
+    throw Error(sql_state::kDatatypeMismatch,
+                "function return row and query-specified return row do not match");
+  }
+  for (size_t i = 0; i < fields.size(); ++i) {
+    variables[i] = types::cast_value(record.fields[i], record.field_types[i], fields[i].type,
+                                     kContext, execution.get_session().get_format_options());
+  }
+}
+
 RowStream open_function_stream(const RowFunction& function, Execution& execution) {
   const Expression& call = function.call;
   if (call.kind != ExpressionKind::kCall || !call.function->is_set_returning()) {
-    execution.get_variable(function.variables.first) = evaluate_expression(call, execution);
+    if (function.expands_record) {
+      store_record_fields(evaluate_expression(call, execution), function, execution);
+    } else {
+      execution.get_variable(function.variables.first) = evaluate_expression(call, execution);
+    }
     co_yield RowReady{};
     co_return;
   }
@@ -26,8 +53,12 @@ RowStream open_function_stream(const RowFunction& function, Execution& execution
   }
   const RowGenerator generate_row = call.function->generate(arguments.get_call());
   for (types::Row row; generate_row(row);) {
-    WALSHIFT_CHECK(row.size() == function.variables.count);
-    execution.move_to_variables(function.variables, row);
+    if (function.expands_record) {
+      store_record_fields(row[0], function, execution);
+    } else {
+      WALSHIFT_CHECK(row.size() == function.variables.count);
+      execution.move_to_variables(function.variables, row);
+    }
     co_yield RowReady{};
   }
 }

@@ -145,7 +145,7 @@ void VirtualTableScan::describe_step(Explainer& explainer, PlanNode& node) const
 void FunctionScan::describe_step(Explainer& explainer, PlanNode& node) const {
   node.type = "Function Scan";
   const auto describe_call = [&](size_t index) {
-    const auto& [call, variables] = functions[index];
+    const auto& [call, variables, expands_record] = functions[index];
     std::string text = explainer.format_expression(call);
     explainer.name_variable(variables.first, call.function != nullptr ? call.function->name : text);
     if (call.function != nullptr && call.function->output_columns.size() == variables.count) {

@@ -20,6 +20,7 @@ void add_enum_functions(FunctionRegistry& registry);
 void add_hash_functions(FunctionRegistry& registry);
 void add_json_constructors(FunctionRegistry& registry);
 void add_json_functions(FunctionRegistry& registry);
+void add_json_record_functions(FunctionRegistry& registry);
 void add_math_functions(FunctionRegistry& registry);
 void add_number_formatting(FunctionRegistry& registry);
 void add_pattern_operators(FunctionRegistry& registry);

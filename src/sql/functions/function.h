@@ -11,6 +11,10 @@
 #include "types/type.h"
 #include "types/value.h"
 
+namespace walshift::catalog {
+struct Routine;
+}
+
 namespace walshift::sql {
 
 class SessionContext;
@@ -128,7 +132,15 @@ struct Function {
   // Set with it, for queries that can use an index: asks the session only where that one fails.
   std::shared_ptr<const Function> indexed_variant;
 
-  bool is_operator() const { return !std::isalpha(name[0]) && name[0] != '_'; }
+  // Set for a user-defined function, which this object's lifetime is a part of. Its `name` is
+  // qualified, so that no rule for a built-in function matches it.
+  const catalog::Routine* routine = nullptr;
+  // The call needs a column definition list, and gets a record of those columns as a last argument.
+  bool takes_result_columns = false;
+
+  bool is_operator() const {
+    return routine == nullptr && !std::isalpha(name[0]) && name[0] != '_';
+  }
   bool is_set_returning() const { return generate != nullptr; }
   bool is_aggregate() const { return make_accumulator != nullptr; }
 };

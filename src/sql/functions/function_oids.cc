@@ -57,6 +57,7 @@ constexpr auto kInputFunctions = std::to_array<InputFunction>({
     {kAny, 2294, "any_in"},
     {kAnyArray, 2296, "anyarray_in"},
     {kVoid, 2298, "void_in"},
+    {kTrigger, 2300, "trigger_in"},
     {kAnyElement, 2312, "anyelement_in"},
     {kAnyNonArray, 2777, "anynonarray_in"},
     {kAnyEnum, 3504, "anyenum_in"},
@@ -104,7 +105,8 @@ std::string format_signature(const auto& function) {
 }  // namespace
 
 Oid get_input_function_oid(const TypeInfo& type) {
-  const auto* function = std::ranges::find(kInputFunctions, type.oid, &InputFunction::type);
+  const auto* function = std::ranges::find(
+      kInputFunctions, is_row_type(type.oid) ? kRecord : type.oid, &InputFunction::type);
   if (function != kInputFunctions.end()) {
     return function->oid;
   }

@@ -3,6 +3,7 @@
 #include "catalog/catalog.h"
 #include "sql/access/privileges.h"
 #include "sql/functions/function_oids.h"
+#include "sql/functions/signature.h"
 #include "sql/session_context.h"
 #include "sql/virtual_table.h"
 #include "transaction/database.h"
@@ -25,6 +26,11 @@ Oid CatalogNameResolver::find_relation_oid(std::string_view schema_name,
 }
 
 Oid CatalogNameResolver::resolve_object_name(Oid alias_type, std::string_view name) const {
+  if (alias_type == types::kRegproc || alias_type == types::kRegprocedure) {
+    if (const Oid oid = find_routine_by_text(name, alias_type == types::kRegprocedure, session_)) {
+      return oid;
+    }
+  }
   if (alias_type == types::kRegprocedure) {
     return resolve_function_signature(session_.get_functions(), name);
   }
@@ -67,7 +73,8 @@ Oid CatalogNameResolver::find_user_type(std::string_view name) const {
   const std::vector<std::string> names = types::split_identifiers(name);
   const Oid oid = session_.get_transaction().get_catalog()->resolve_user_type(
       names.size() > 1 ? names[0] : "", names.back(), session_.get_search_path());
-  return is_array && types::is_enum_type(oid) ? types::get_array_type(oid) : oid;
+  return is_array && oid != kInvalidOid && !types::is_array_type(oid) ? types::get_array_type(oid)
+                                                                      : oid;
 }
 
 types::Value CatalogNameResolver::resolve_enum_label(Oid type, std::string_view label) const {
@@ -86,13 +93,22 @@ types::Value CatalogNameResolver::resolve_enum_label(Oid type, std::string_view 
   return value;
 }
 
+types::RowFields CatalogNameResolver::resolve_row_type(Oid type) const {
+  return session_.get_transaction().get_catalog()->resolve_row_type(type);
+}
+
 std::optional<std::string> CatalogNameResolver::find_object_name(Oid alias_type, Oid oid) const {
   const catalog::CatalogPtr catalog = session_.get_transaction().get_catalog();
   if (alias_type == types::kRegnamespace && catalog->find_schema(oid) != nullptr) {
     return types::quote_identifier(catalog->find_schema(oid)->name);
   }
-  if (alias_type == types::kRegtype && catalog->find_enum(types::get_scalar_type(oid)) != nullptr) {
+  if (alias_type == types::kRegtype && catalog->find_type_schema(oid) != kInvalidOid) {
     return catalog->format_type(oid, session_.get_search_path());
+  }
+  if (const catalog::Routine* routine = catalog->find_routine(oid);
+      routine != nullptr && (alias_type == types::kRegproc || alias_type == types::kRegprocedure)) {
+    return alias_type == types::kRegproc ? format_regproc(*routine, *catalog, session_)
+                                         : format_signature(*routine, *catalog, session_);
   }
   if (alias_type == types::kRegproc) {
     return find_function_name(session_.get_functions(), oid);

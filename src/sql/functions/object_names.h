@@ -19,6 +19,7 @@ class CatalogNameResolver : public types::ObjectNameResolver, public types::Enum
   std::optional<std::string> find_object_name(Oid alias_type, Oid oid) const override;
   Oid find_user_type(std::string_view name) const override;
   types::Value resolve_enum_label(Oid type, std::string_view label) const override;
+  types::RowFields resolve_row_type(Oid type) const override;
 
  private:
   // Returns kInvalidOid if there is no match. An empty `schema_name` selects the search path.

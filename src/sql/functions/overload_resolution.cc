@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "catalog/routine.h"
 #include "common/error.h"
 #include "types/cast.h"
 
@@ -99,6 +100,19 @@ bool bind_types(Candidate& candidate, std::span<const Type> inputs) {
   const auto common_type = find_common_type(compatible_types);
   candidate.compatible_type = common_type.value_or(kUnknown).oid;
   return common_type.has_value();
+}
+
+// A user-defined function is hidden by one that takes the same types in an earlier schema, or
+// without VARIADIC.
+bool is_hidden(const Candidate& candidate, std::span<const Candidate> earlier_candidates) {
+  const Function& function = *candidate.function;
+  return function.routine != nullptr &&
+         std::ranges::any_of(earlier_candidates, [&](const Candidate& earlier) {
+           const catalog::Routine* routine = earlier.function->routine;
+           return earlier.parameter_types == candidate.parameter_types &&
+                  (routine == nullptr || routine->schema_oid != function.routine->schema_oid ||
+                   (function.is_variadic && !earlier.function->is_variadic));
+         });
 }
 
 // Keeps the candidates with the most arguments for which `predicate(input, parameter)` holds.
@@ -242,13 +256,18 @@ ResolvedFunction instantiate_candidate(const Candidate& candidate, std::span<con
 std::vector<ResolvedFunction> select_overloads(const std::list<Function>& overloads,
                                                std::span<const Type> argument_types,
                                                std::span<const std::string> argument_names,
-                                               bool is_operator) {
+                                               bool is_operator,
+                                               std::span<const Function* const> user_overloads) {
   std::vector<Candidate> candidates;
-  for (const Function& function : overloads) {
+  const auto add_candidate = [&](const Function& function) {
     auto candidate = map_arguments(function, argument_types.size(), argument_names);
-    if (candidate && bind_types(*candidate, argument_types)) {
+    if (candidate && bind_types(*candidate, argument_types) && !is_hidden(*candidate, candidates)) {
       candidates.push_back(std::move(*candidate));
     }
+  };
+  std::ranges::for_each(overloads, add_candidate);
+  for (const Function* function : user_overloads) {
+    add_candidate(*function);
   }
   if (candidates.size() > 1) {
     keep_best_candidates(candidates, argument_types, is_operator);

@@ -80,6 +80,16 @@ void prepend_step(Function& function, const std::function<void(const FunctionCal
   wrap_implementation(function.generate);
 }
 
+// planner/effect_check.h sees only one statement, so it cannot tell whether the rows of a function
+// reach the client, or whether the function runs for rows that its caller filters out.
+void refuse_nested_effect(const std::string& name, Effect effect, const NestingState& nesting) {
+  if (effect == Effect::kConsumesChanges ? nesting.depth > 0 : nesting.function_depth > 0) {
+    throw Error(sql_state::kFeatureNotSupported, "{} inside {} is not supported", name,
+                nesting.function_depth > 0 ? "a function" : "a DO block")
+        .with_hint("Call it in a statement of its own.");
+  }
+}
+
 // Sequences are common in updates of contended rows, so the evaluator waits for them only if
 // needed.
 bool may_have_side_effects(const Function& function) {
@@ -126,6 +136,7 @@ FunctionRegistry::FunctionRegistry() {
       function.is_parallel_safe = function.volatility != Volatility::kVolatile;
     }
   }
+  add_json_record_functions(*this);
   add_sequence_functions(*this);
   add_system_functions(*this);
 }
@@ -136,6 +147,12 @@ void FunctionRegistry::add_function(Function function) {
     prepend_step(function, [](const FunctionCall& call) {
       call.session.get_transaction().get_visibility().wait_for_dependencies();
     });
+  }
+  if (function.effect == Effect::kConsumesChanges || function.effect == Effect::kDestructive) {
+    prepend_step(function,
+                 [name = function.name, effect = function.effect](const FunctionCall& call) {
+                   refuse_nested_effect(name, effect, call.session.get_nesting());
+                 });
   }
   if (function.is_variadic) {
     replace_overload(variadic_array_overloads_[function.name],
@@ -187,10 +204,13 @@ void FunctionRegistry::add_scalar(std::string name, std::vector<FunctionParamete
 ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
                                                     std::span<const Type> argument_types,
                                                     std::span<const std::string> argument_names,
-                                                    bool has_variadic_array) const {
+                                                    bool has_variadic_array,
+                                                    const UserOverloads& user_overloads) const {
   const auto& overloads =
-      find_overloads(has_variadic_array ? variadic_array_overloads_ : overloads_, name);
-  auto matches = select_overloads(overloads, argument_types, argument_names, false);
+      find_overloads(has_variadic_array ? variadic_array_overloads_ : overloads_,
+                     user_overloads.excludes_built_ins ? "" : name);
+  auto matches =
+      select_overloads(overloads, argument_types, argument_names, false, user_overloads.functions);
   if (matches.size() == 1) {
     return std::move(matches[0]);
   }
@@ -201,7 +221,7 @@ ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
         argument_names.empty() || argument_names[i].empty() ? "" : argument_names[i] + " => ";
     signature += format_type(argument_types[i].oid);
   }
-  if (overloads.empty() && is_unsupported_function(name)) {
+  if (overloads.empty() && user_overloads.functions.empty() && is_unsupported_function(name)) {
     throw_unsupported(fmt::format("function {}({})", name, signature));
   }
   if (matches.empty()) {

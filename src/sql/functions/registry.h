@@ -27,6 +27,12 @@ struct ResolvedFunction {
   std::vector<FunctionColumn> result_columns;
 };
 
+// The user-defined functions that a call's name can mean, in the order of the search path.
+struct UserOverloads {
+  std::vector<const Function*> functions;
+  bool excludes_built_ins = false;
+};
+
 // Functions and operators, with PostgreSQL's overload resolution. An untyped literal, NULL or
 // parameter has type kUnknown. The const methods are thread-safe after the last addition.
 class FunctionRegistry {
@@ -58,7 +64,8 @@ class FunctionRegistry {
   ResolvedFunction resolve_function(std::string_view name,
                                     std::span<const types::Type> argument_types,
                                     std::span<const std::string> argument_names = {},
-                                    bool has_variadic_array = false) const;
+                                    bool has_variadic_array = false,
+                                    const UserOverloads& user_overloads = {}) const;
 
   // Takes one operand for a prefix operator, otherwise two. LIKE is "~~". Throws as
   // resolve_function does. An operator named =, <>, <, <=, > or >= agrees with compare_values and
@@ -67,6 +74,7 @@ class FunctionRegistry {
                                     std::span<const types::Type> operand_types) const;
 
   bool is_aggregate(std::string_view name) const;
+  bool has_function(std::string_view name) const { return overloads_.contains(name); }
 
   // Returns every overload of every function and operator, ordered by name.
   std::vector<const Function*> list_functions() const;

@@ -2,6 +2,7 @@
 
 #include "catalog/catalog.h"
 #include "runtime/task.h"
+#include "sql/access/privileges.h"
 #include "sql/functions/builtins.h"
 #include "sql/functions/object_names.h"
 #include "sql/session_context.h"
@@ -96,7 +97,11 @@ void add_system_functions(FunctionRegistry& registry) {
   };
   add_stable("version", {}, kText, [](const FunctionCall&) { return Value::from_text(kVersion); });
   add_stable("current_user", {}, kName, [](const FunctionCall& call) {
-    return Value::from_text(call.session.get_user_name());
+    SessionContext& session = call.session;
+    return Value::from_text(
+        session.is_acting_as_owner()
+            ? get_role_name(*session.get_transaction().get_catalog(), session.get_role_oid())
+            : session.get_user_name());
   });
   add_stable("current_database", {}, kName, [](const FunctionCall& call) {
     return Value::from_text(call.session.get_database_name());

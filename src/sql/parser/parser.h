@@ -11,6 +11,8 @@
 // for input that is nested too deeply.
 namespace walshift::sql {
 
+struct ParameterNames;
+
 struct Statement {
   // For example a "SelectStmt" node. Never null.
   std::shared_ptr<const Node> root;
@@ -18,6 +20,9 @@ struct Statement {
   std::string text;
   // Byte offset of `text` in the input. "location" fields are also relative to the whole input.
   size_t offset = 0;
+
+  // Set for a statement in a function's body. `text` is then only its key in the plan cache.
+  std::shared_ptr<const ParameterNames> parameter_names{};
 };
 
 // Returns the measured peak memory of parsing and binding `text`. Stops counting when the result

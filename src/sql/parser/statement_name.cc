@@ -14,7 +14,6 @@ std::string get_statement_name(const Node& statement) {
       {"AlterFdwStmt", "ALTER FOREIGN DATA WRAPPER"},
       {"AlterObjectSchemaStmt", "ALTER ... SET SCHEMA"},
       {"AlterRoleSetStmt", "ALTER ROLE ... SET"},
-      {"CompositeTypeStmt", "CREATE TYPE of a composite type"},
       {"CreateAmStmt", "CREATE ACCESS METHOD"},
       {"CreateEventTrigStmt", "CREATE EVENT TRIGGER"},
       {"CreateFdwStmt", "CREATE FOREIGN DATA WRAPPER"},
@@ -34,9 +33,6 @@ std::string get_statement_name(const Node& statement) {
   const std::string_view type = statement.get_type();
   if (const auto entry = kNames.find(type); entry != kNames.end()) {
     return entry->second;
-  }
-  if (statement["is_procedure"]) {
-    return "CREATE PROCEDURE";
   }
   if (type == "DefineStmt") {
     return "CREATE " + describe_enumerator(statement["kind"].get_string());

@@ -18,10 +18,13 @@ constexpr size_t kMaxMeasurementCount = 64;
 }  // namespace
 
 bool is_known_before_execution(const Expression& expression) {
-  return !contains_node(expression, [](const Expression& node) {
-    using enum ExpressionKind;
-    return node.kind == kVariable || node.kind == kLet || node.kind == kAnyElement || node.query;
-  }) && !is_volatile(expression);
+  return !contains_node(expression,
+                        [](const Expression& node) {
+                          using enum ExpressionKind;
+                          return node.kind == kVariable || node.kind == kLet ||
+                                 node.kind == kAnyElement || node.query;
+                        }) &&
+         !is_volatile(expression) && !calls_routine(expression);
 }
 
 PlanInputs::PlanInputs(std::span<const types::Value> parameters, SessionContext& session)

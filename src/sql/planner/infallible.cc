@@ -15,7 +15,7 @@ bool is_infallible_call(const Expression& call) {
   const std::string& name = call.function->name;
   const Oid type = call.arguments[0].type.oid;
   if (is_comparison(call)) {
-    return type != types::kRecord && !types::is_array_type(type);
+    return !types::is_record_type(type) && !types::is_array_type(type);
   }
   return name == "lower" || name == "upper" || name == "json_typeof" ||
          (type == types::kJsonb && (name == "->" || name == "->>" || name == "jsonb_typeof"));

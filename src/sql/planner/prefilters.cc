@@ -21,9 +21,11 @@ bool has_joined_function(const FromItem& item) {
 
 bool can_copy(const Expression& expression) {
   size_t node_count = 0;
-  return !contains_node(expression, [&](const Expression& node) {
-    return ++node_count > kMaxCopiedNodeCount || node.query;
-  }) && !is_volatile(expression);
+  return !contains_node(expression,
+                        [&](const Expression& node) {
+                          return ++node_count > kMaxCopiedNodeCount || node.query;
+                        }) &&
+         !is_volatile(expression) && !calls_routine(expression);
 }
 
 // True if `query` has no FROM clause, and at most WHERE separates its outputs from its result.

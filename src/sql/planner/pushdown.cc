@@ -309,7 +309,7 @@ void push_into_item(FromItem& item, Expressions conditions) {
 bool has_identical_equal_values(Oid type) {
   using namespace types;
   return !is_float_type(type) && !is_array_type(type) && type != kNumeric && type != kInterval &&
-         type != kBpchar && type != kJsonb && type != kRecord;
+         type != kBpchar && type != kJsonb && !is_record_type(type);
 }
 
 std::optional<Expression> translate_to_input(const Expression& condition, const FromItem& item,

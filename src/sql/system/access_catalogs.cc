@@ -2,6 +2,7 @@
 #include <absl/strings/str_split.h>
 
 #include "sql/access/privileges.h"
+#include "sql/functions/function_oids.h"
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
 #include "sql/virtual_table.h"
@@ -40,7 +41,7 @@ void add_role_setting_rows(const Catalog& catalog, RowBuilder& rows) {
 
 void add_default_grant_rows(const Catalog& catalog, RowBuilder& rows) {
   static const std::map<std::string, char> kCodes = {
-      {"table", 'r'}, {"sequence", 'S'}, {"schema", 'n'}};
+      {"table", 'r'}, {"sequence", 'S'}, {"schema", 'n'}, {"function", 'f'}};
   for (const catalog::Role* role : iterate_with_yields(list_roles(catalog))) {
     for (const catalog::DefaultGrants* entry : list_default_grants(catalog, *role)) {
       rows.add_row({{"oid", entry->oid},
@@ -163,13 +164,18 @@ Oid resolve_object_argument(const FunctionCall& call, std::string_view kind) {
     }
     throw Error(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name);
   }
-  return get_oid(types::parse_text(name, types::kRegclass, call.session.get_format_options()));
+  return get_oid(types::parse_text(name,
+                                   kind == "function" ? types::kRegprocedure : types::kRegclass,
+                                   call.session.get_format_options()));
 }
 
 Value has_privilege(std::string_view kind, const FunctionCall& call) {
   const Oid oid = resolve_object_argument(call, kind);
   const SecuredObject object = describe_object(get_session_catalog(call.session), oid);
   const bool is_system_relation = call.session.get_virtual_tables().find_table(oid) != nullptr;
+  if (kind == "function" && find_function_by_oid(call.session.get_functions(), oid) != nullptr) {
+    throw_unsupported("the privileges of a built-in function");
+  }
   if (object.kind.empty() && !is_system_relation) {
     return {};
   }
@@ -261,7 +267,7 @@ void add_access_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functio
   functions.add_scalar("acldefault", {types::kChar, types::kOid}, types::kTextArray,
                        make_default_grants, Volatility::kStable);
   add_inquiry_function(functions, "pg_has_role", types::kName, has_role);
-  for (const std::string_view kind : {"database", "schema", "sequence", "table"}) {
+  for (const std::string_view kind : {"database", "function", "schema", "sequence", "table"}) {
     add_inquiry_function(functions, fmt::format("has_{}_privilege", kind), types::kText,
                          std::bind_front(has_privilege, kind));
   }

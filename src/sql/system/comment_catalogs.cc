@@ -21,8 +21,11 @@ Oid find_object_class(const Catalog& catalog, const catalog::Comment& comment) {
   if (catalog.find_constraint_owner(oid)) {
     return kConstraintCatalogOid;
   }
-  if (catalog.find_enum(oid) != nullptr) {
+  if (catalog.find_enum(oid) != nullptr || types::is_row_type(oid)) {
     return kTypeCatalogOid;
+  }
+  if (catalog.find_routine(oid) != nullptr) {
+    return kFunctionCatalogOid;
   }
   if (catalog.find_schema(oid) != nullptr) {
     return kNamespaceCatalogOid;
@@ -52,9 +55,11 @@ Value find_description(const FunctionCall& call, std::string_view class_name, in
   const catalog::Table* table = (relation ? relation : catalog.find_constraint_owner(oid)).table;
   const catalog::Schema* schema =
       table == nullptr ? find_installed_extension(catalog, oid).schema : nullptr;
-  const catalog::ObjectComments* comments = catalog.find_comments(table    ? table->oid
-                                                                  : schema ? schema->oid
-                                                                           : oid);
+  const catalog::ObjectComments* comments =
+      catalog.find_comments(table              ? table->oid
+                            : schema           ? schema->oid
+                            : is_row_type(oid) ? get_defining_oid(oid)
+                                               : oid);
   if (comments == nullptr) {
     return {};
   }

@@ -33,6 +33,11 @@ class DependencyWriter {
     for (const auto& [oid, type] : iterate_with_yields(catalog_.get_enums())) {
       add_row({kTypeCatalogOid, oid}, {kNamespaceCatalogOid, type->schema_oid});
     }
+    std::ranges::for_each(iterate_with_yields(list_visible_row_types(catalog_)),
+                          [this](Oid type) { add_row_type(type); });
+    for (const auto& [oid, routine] : iterate_with_yields(catalog_.list_routines())) {
+      add_routine(*routine);
+    }
     for (const auto& [oid, schema] : iterate_with_yields(catalog_.get_schemas())) {
       for (const catalog::Extension& extension : schema->extensions) {
         add_row({kExtensionCatalogOid, extension.oid}, {kNamespaceCatalogOid, oid});
@@ -87,6 +92,41 @@ class DependencyWriter {
     }
   }
 
+  void add_type_reference(Address object, Oid type) {
+    if (types::is_user_type(type)) {
+      add_row(object, {kTypeCatalogOid, types::get_scalar_type(type)});
+    }
+  }
+
+  void add_routine_references(Address object, const std::string& text,
+                              const catalog::Table& table) {
+    for (const Oid oid : list_called_routines(text, table, options_.environment)) {
+      add_row(object, {kFunctionCatalogOid, oid});
+    }
+  }
+
+  void add_row_type(Oid type) {
+    const Address address{kTypeCatalogOid, type};
+    const Address relation{kClassCatalogOid, types::get_defining_oid(type)};
+    if (const catalog::CompositeType* composite = catalog_.find_composite_type(relation.oid)) {
+      add_row(address, {kNamespaceCatalogOid, composite->schema_oid});
+      add_row(relation, address, kInternal);
+      for (const catalog::Column& column : composite->columns) {
+        add_type_reference({kClassCatalogOid, relation.oid, column.number}, column.type.oid);
+      }
+    } else {
+      add_row(address, relation, kInternal);
+    }
+  }
+
+  void add_routine(const catalog::Routine& routine) {
+    const Address address{kFunctionCatalogOid, routine.oid};
+    add_row(address, {kNamespaceCatalogOid, routine.schema_oid});
+    for (const Oid type : routine.list_used_types()) {
+      add_type_reference(address, type);
+    }
+  }
+
   void add_sequence(const catalog::Sequence& sequence) {
     const Address address{kClassCatalogOid, sequence.oid};
     sequence_oids_[types::quote_literal(
@@ -118,13 +158,12 @@ class DependencyWriter {
         continue;
       }
       const Address address{kClassCatalogOid, table.oid, column.number};
-      if (types::is_user_type(column.type.oid)) {
-        add_row(address, {kTypeCatalogOid, types::get_scalar_type(column.type.oid)});
-      }
+      add_type_reference(address, column.type.oid);
       if (const auto text = find_visible_default(column, options_.environment)) {
         const Address default_address{kDefaultCatalogOid, first_oid + column.number - 1};
         add_row(default_address, address, column.is_generated() ? kInternal : kAutomatic);
         add_sequence_references(default_address, *text);
+        add_routine_references(default_address, *text, table);
       }
     }
   }
@@ -145,6 +184,7 @@ class DependencyWriter {
       const Address address{kConstraintCatalogOid, check.oid};
       add_column_rows(address, table.oid, check.columns, kAutomatic);
       add_sequence_references(address, check.expression);
+      add_routine_references(address, check.expression, table);
     }
     for (const catalog::ForeignKey& key : table.foreign_keys) {
       const Address address{kConstraintCatalogOid, key.oid};
@@ -163,8 +203,10 @@ class DependencyWriter {
         if (source.needs_primary_key && table->primary_key) {
           add_row(rule, {kConstraintCatalogOid, table->primary_key->constraint_oid});
         }
-      } else if (types::is_user_type(source.relation_oid)) {
-        add_row(rule, {kTypeCatalogOid, types::get_scalar_type(source.relation_oid)});
+      } else if (source.is_routine) {
+        add_row(rule, {kFunctionCatalogOid, source.relation_oid});
+      } else {
+        add_type_reference(rule, source.relation_oid);
       }
     }
   }

@@ -43,6 +43,16 @@ void add_type_rows(const Catalog& catalog, RowBuilder& rows) {
                             {"typtype", type_oid == oid ? 'e' : 'b'}});
     }
   }
+  for (const Oid oid : iterate_with_yields(list_visible_row_types(catalog))) {
+    for (const Oid type_oid : {oid, types::get_array_type(oid)}) {
+      add_type_row(catalog.get_type_info(type_oid), rows);
+      rows.update_last_row(
+          {{"typnamespace", catalog.find_type_schema(oid)},
+           {"typowner", get_owner_oid(catalog, types::get_defining_oid(oid))},
+           {"typtype", type_oid == oid ? 'c' : 'b'},
+           {"typrelid", type_oid == oid ? types::get_defining_oid(oid) : kInvalidOid}});
+    }
+  }
 }
 
 void add_enum_rows(const Catalog& catalog, RowBuilder& rows) {
@@ -120,6 +130,21 @@ void add_database_rows(const Catalog& catalog, RowBuilder& rows) {
 }
 
 }  // namespace
+
+std::set<Oid> list_visible_row_types(const Catalog& catalog) {
+  std::set<Oid> oids;
+  for (const auto& [oid, type] : catalog.get_composite_types()) {
+    oids.insert(types::get_row_type(oid));
+  }
+  for (const auto& [oid, routine] : iterate_with_yields(catalog.list_routines())) {
+    for (const Oid type : routine->list_used_types()) {
+      if (types::is_row_type(types::get_scalar_type(type))) {
+        oids.insert(types::get_scalar_type(type));
+      }
+    }
+  }
+  return oids;
+}
 
 Oid get_operator_class(Oid type) {
   if (types::is_array_type(type)) {

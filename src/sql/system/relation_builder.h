@@ -4,6 +4,7 @@
 #include <functional>
 #include <initializer_list>
 #include <ranges>
+#include <set>
 #include <span>
 
 #include "catalog/catalog.h"
@@ -134,6 +135,8 @@ void add_catalog_functions(FunctionRegistry& registry);
 
 // The OIDs of the catalogs, which identify kinds of objects in pg_depend and pg_description.
 inline constexpr Oid kTypeCatalogOid = 1247;
+inline constexpr Oid kFunctionCatalogOid = 1255;
+inline constexpr Oid kTriggerCatalogOid = 2620;
 inline constexpr Oid kClassCatalogOid = 1259;
 inline constexpr Oid kDefaultCatalogOid = 2604;
 inline constexpr Oid kConstraintCatalogOid = 2606;
@@ -148,6 +151,10 @@ inline constexpr Oid kBtreeMethodOid = 403;
 // `visitor` receives each of rows.list_tables() and the OID of its first column (see ColumnIndex).
 void visit_column_oids(const catalog::Catalog& catalog, const RowBuilder& rows,
                        const std::function<void(const catalog::Table&, Oid first_oid)>& visitor);
+
+// Returns the row types that pg_type lists: those of composite types, and of the tables that a
+// function's signature names. Two rows for every table would slow down each reader of pg_type.
+std::set<Oid> list_visible_row_types(const catalog::Catalog& catalog);
 
 // Returns the value of a column such as pg_class.relacl.
 types::Value make_grant_list(const catalog::Catalog& catalog, Oid object_oid);

@@ -42,12 +42,12 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
     add_class(*table, catalog.find_schema(table->schema_name)->oid, 'v', table->columns.size());
   }
   for (const auto& [oid, table] : rows.list_tables()) {
+    add_class(*table, table->schema_oid, static_cast<char>(table->get_kind()),
+              table->columns.size());
     if (table->is_view()) {
-      add_class(*table, table->schema_oid, 'v', table->columns.size());
       continue;
     }
     const auto indexes = table->list_indexes();
-    add_class(*table, table->schema_oid, 'r', table->columns.size());
     rows.update_last_row({{"relam", kHeapMethodOid},
                           {"relfilenode", table->storage_id},
                           {"relhasindex", !indexes.empty()},
@@ -60,6 +60,10 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
       add_class(*index, table->schema_oid, 'i', list_all_columns(*index).size());
       rows.update_last_row({{"relam", kBtreeMethodOid}, {"relfilenode", index->storage_id}});
     }
+  }
+  for (const auto& [oid, type] : iterate_with_yields(catalog.get_composite_types())) {
+    add_class(*type, type->schema_oid, 'c', type->columns.size());
+    rows.update_last_row({{"reltype", types::get_row_type(oid)}});
   }
   for (const auto& [oid, sequence] : rows.list_sequences()) {
     add_class(*sequence, sequence->schema_oid, 'S', 0);
@@ -87,6 +91,11 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const VirtualTable* table : rows.list_virtual_tables()) {
     for (int number = 0; const VirtualColumn& column : table->columns) {
       add_attribute(table->oid, ++number, column);
+    }
+  }
+  for (const auto& [oid, type] : iterate_with_yields(catalog.get_composite_types())) {
+    for (const catalog::Column& column : type->columns) {
+      add_attribute(oid, column.number, {column.name, column.type});
     }
   }
   for (const auto& [oid, table] : rows.list_tables()) {

@@ -123,6 +123,7 @@ LockedRow KeyLocker::decode_locked_row(const catalog::Table& table, const Locked
                 *locked.value,
                 locked.new_lock,
                 context_.get_write_state().share_write_set()};
+  row.write_count = row.write_set->get_write_count();
   if (table.decode_row(row.encoded_row, row.values)) [[unlikely]] {
     // The store can show a row before its values. Later reads of this transaction's version of the
     // row must wait for those too.

@@ -42,6 +42,7 @@ struct LockedRow {
   LockRequest* new_lock = nullptr;
   std::shared_ptr<const WriteSet> write_set;
   bool has_reservations = false;  // `values` includes them, and `encoded_row` does not.
+  size_t write_count = SIZE_MAX;  // The transaction's, when it read this version.
 };
 
 // Locks the keys of rows and of unique index entries, and finds their newest versions.

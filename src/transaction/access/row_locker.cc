@@ -124,7 +124,11 @@ std::optional<LockedRow> RowLocker::lock_scanned_row(const catalog::Table& table
 
 void RowLocker::unlock_row(const LockedRow& row) {
   reveal_row(row);
-  keys_.release_lock(row.new_lock);
+  // A function in the statement's condition can have written the row under this lock.
+  if (row.new_lock != nullptr &&
+      context_.get_write_state().get_write_set().find_write(row.key) == nullptr) {
+    keys_.release_lock(row.new_lock);
+  }
 }
 
 std::optional<RowValues> RowLocker::read_confirmed_version(const catalog::Table& table,

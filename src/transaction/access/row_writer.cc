@@ -151,6 +151,13 @@ void RowWriter::insert_row(const catalog::Table& table, const RowValues& values)
 // Returns the key and the value of `row` in the memory of the current write set.
 LockedKey RowWriter::prepare_row_write(const catalog::Table& table, const LockedRow& row) {
   WriteState& write_state = context_.get_write_state();
+  // User-defined code can have run since the row was locked.
+  if (const WriteSet& writes = write_state.get_write_set();
+      writes.get_write_count() > row.write_count) [[unlikely]] {
+    if (const Write* write = writes.find_write(row.key); write && write->index >= row.write_count) {
+      throw_triggered_change();
+    }
+  }
   write_state.spill_if_due();
   LockedKey old{row.key, row.encoded_row};
   if (row.write_set != write_state.share_write_set()) {

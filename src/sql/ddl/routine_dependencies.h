@@ -1,0 +1,24 @@
+#pragma once
+
+#include "sql/ddl/context.h"
+
+// What user-defined functions depend on, and what depends on them. As in PostgreSQL, a body has no
+// dependencies.
+namespace walshift::sql::ddl {
+
+// Each locks what its argument uses against DROP, and throws 42704 if that no longer exists.
+void lock_routine_types(const catalog::Routine& routine, Context& context);
+void lock_used_routines(const catalog::Table& table, Context& context);
+
+// Stores a new or changed function. Throws 0A000 if the name in a stored expression would then mean
+// another function, or none.
+void put_routine(catalog::Routine routine, Context& context);
+
+// Needs the kAccessExclusive lock of `routine`. Throws 2BP01 unless `is_cascade`.
+void drop_routine(const catalog::Routine& routine, bool is_cascade, Context& context);
+
+// Call it before dropping the enum, table, view or composite type `oid`, which `object` describes.
+// Drops the functions that have its type in their signatures.
+void drop_routines_of_type(Oid oid, std::string_view object, bool is_cascade, Context& context);
+
+}  // namespace walshift::sql::ddl

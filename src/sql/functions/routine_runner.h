@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "catalog/objects.h"
+#include "sql/functions/function.h"
+
+namespace walshift::sql {
+
+class CompiledRoutine;
+
+// Runs user-defined code for one session. That code runs statements in turn, so the binder, the
+// executor and DDL reach it only through this interface. See sql/routine/runner.h.
+class RoutineRunner {
+ public:
+  virtual ~RoutineRunner() = default;
+
+  virtual types::Value call_function(const CompiledRoutine& compiled, const FunctionCall& call) = 0;
+  virtual RowGenerator call_set_function(const CompiledRoutine& compiled,
+                                         const FunctionCall& call) = 0;
+
+  // Runs the PL/pgSQL of a DO statement.
+  virtual void run_block(std::string body) = 0;
+
+  // Throws the errors of the body that can be found without running it.
+  virtual void validate_body(const CompiledRoutine& compiled) = 0;
+};
+
+}  // namespace walshift::sql

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "sql/nested/invocation.h"
+#include "sql/plpgsql/program.h"
+
+namespace walshift::sql::plpgsql {
+
+// Gives the variables of one invocation their types, and assigns to them. Not thread-safe.
+class Variables {
+ public:
+  // The arguments must outlive this object.
+  Variables(const Program& program, Invocation& invocation);
+
+  const TypedValue& get_variable(Slot slot) const { return values_[slot]; }
+
+  // For a variable without a declaration. With `is_record`, it can later take any row.
+  void define_variable(Slot slot, TypedValue value, bool is_record = false);
+
+  // Resolves the variable's type, and makes it NULL.
+  void reset_variable(Slot slot);
+
+  // `value` has the variable's type.
+  void set_value(Slot slot, types::Value value) { values_[slot].value = std::move(value); }
+
+  void assign_value(const Target& target, const TypedValue& value);
+
+  // A single target that is a record takes the whole `row`, which is empty for a row of NULLs.
+  void assign_row(const Targets& targets, const types::RowFields& fields,
+                  std::span<const types::Value> row);
+
+  // Uses an assignment cast if there is one, and otherwise the value's text.
+  types::Value convert_value(const TypedValue& value, types::Type type) const;
+
+ private:
+  types::Type resolve_type(const TypeReference& reference) const;
+  void assign_variable(Slot slot, const TypedValue& value);
+  void assign_field(const Target& target, const TypedValue& value);
+  types::Value convert_part(const Target& target, const TypedValue& old_value,
+                            const TypedValue& value);
+
+  const Program& program_;
+  Invocation& invocation_;
+  std::vector<TypedValue>& values_;
+  std::vector<types::Type> declared_types_;
+};
+
+}  // namespace walshift::sql::plpgsql

@@ -1,0 +1,58 @@
+#include "sql/routine/runner.h"
+
+#include "sql/plpgsql/interpreter.h"
+#include "sql/routine/sql_function.h"
+
+namespace walshift::sql {
+namespace {
+
+bool is_sql_function(const CompiledRoutine& compiled) {
+  return compiled.get_routine().language == catalog::Language::kSql;
+}
+
+class LanguageRunner final : public RoutineRunner {
+ public:
+  explicit LanguageRunner(std::unique_ptr<RoutineHost> host) : host_(std::move(host)) {}
+
+  types::Value call_function(const CompiledRoutine& compiled, const FunctionCall& call) override {
+    return run_function(compiled, call).take_value();
+  }
+
+  RowGenerator call_set_function(const CompiledRoutine& compiled,
+                                 const FunctionCall& call) override {
+    return run_function(compiled, call).take_rows();
+  }
+
+  void run_block(std::string body) override {
+    Invocation::run(*host_, nullptr, [&](Invocation& invocation) {
+      plpgsql::run_anonymous_block(std::move(body), invocation);
+    });
+  }
+
+  void validate_body(const CompiledRoutine& compiled) override {
+    Invocation::run(*host_, &compiled.get_routine(), [&](Invocation& invocation) {
+      (is_sql_function(compiled) ? validate_sql_function : plpgsql::validate_function)(compiled,
+                                                                                       invocation);
+    });
+  }
+
+ private:
+  RoutineResult run_function(const CompiledRoutine& compiled, const FunctionCall& call) {
+    RoutineResult result(compiled, call);
+    Invocation::run(*host_, &compiled.get_routine(), [&](Invocation& invocation) {
+      (is_sql_function(compiled) ? run_sql_function : plpgsql::run_function)(compiled, call,
+                                                                             invocation, result);
+    });
+    return result;
+  }
+
+  const std::unique_ptr<RoutineHost> host_;
+};
+
+}  // namespace
+
+std::unique_ptr<RoutineRunner> make_routine_runner(std::unique_ptr<RoutineHost> host) {
+  return std::make_unique<LanguageRunner>(std::move(host));
+}
+
+}  // namespace walshift::sql
