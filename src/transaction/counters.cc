@@ -93,11 +93,12 @@ Counters::Counter& Counters::load_counter(const catalog::Sequence& sequence) {
   if (const auto found = counters_.find(sequence.counter_id); found != counters_.end()) {
     return found->second;
   }
-  CounterPosition position;
-  {
-    const UnlockGuard unlock(mutex_);
-    position = read_stored_position(store_, sequence);
-  }
+  // The analysis cannot follow the lock through the destructor.
+  const CounterPosition position = [&]() NO_THREAD_SAFETY_ANALYSIS {
+    mutex_.unlock();
+    const absl::Cleanup relock = [this]() NO_THREAD_SAFETY_ANALYSIS { mutex_.lock(); };
+    return read_stored_position(store_, sequence);
+  }();
   return counters_.try_emplace(sequence.counter_id, Counter{position}).first->second;
 }
 

@@ -5,8 +5,8 @@
 #include <optional>
 
 #include "catalog/objects.h"
+#include "common/adaptive_mutex.h"
 #include "common/clock.h"
-#include "common/mutex.h"
 #include "storage/store.h"
 
 namespace walshift::transaction {
@@ -81,7 +81,7 @@ class Counters {
 
   TermLog& log_;
   const storage::Store& store_;
-  Mutex mutex_;  // Taken before the WAL's mutex.
+  AdaptiveMutex mutex_;  // Taken before the WAL's mutex.
   absl::flat_hash_map<Oid, Counter> counters_ GUARDED_BY(mutex_);
   std::vector<Xid> unlogged_xid_ends_ GUARDED_BY(mutex_);
 };

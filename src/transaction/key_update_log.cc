@@ -251,28 +251,45 @@ std::optional<RowLocation> KeyUpdateLog::find_next_location(const RowLocation& l
 }
 
 Lsn KeyUpdateLog::add_reader() {
-  const LockGuard guard(mutex_);
-  ++reader_counts_[snapshot_lsn_];
+  const LockGuard guard(reader_mutex_);
+  if (reader_counts_.empty() || reader_counts_.back().first != snapshot_lsn_) {
+    reader_counts_.emplace_back(snapshot_lsn_, 0);
+  }
+  ++reader_counts_.back().second;
   return snapshot_lsn_;
 }
 
 void KeyUpdateLog::remove_reader(Lsn lsn) {
-  const LockGuard guard(mutex_);
-  if (const auto entry = reader_counts_.find(lsn); --entry->second == 0) {
+  {
+    const LockGuard guard(reader_mutex_);
+    const auto entry = std::ranges::lower_bound(reader_counts_, std::pair(lsn, size_t{0}));
+    if (--entry->second > 0) {
+      return;
+    }
+    const bool has_retained_updates = entry == reader_counts_.begin() && lsn != snapshot_lsn_;
     reader_counts_.erase(entry);
-    discard_unneeded_updates();
+    if (!has_retained_updates) {
+      return;
+    }
   }
+  const LockGuard guard(mutex_);
+  discard_unneeded_updates();
 }
 
 void KeyUpdateLog::discard_updates(Lsn snapshot_lsn) {
   const LockGuard guard(mutex_);
-  snapshot_lsn_ = snapshot_lsn;
+  {
+    const LockGuard reader_guard(reader_mutex_);
+    snapshot_lsn_ = std::max(snapshot_lsn_, snapshot_lsn);
+  }
   discard_unneeded_updates();
 }
 
 void KeyUpdateLog::discard_unneeded_updates() {
+  UniqueLock reader_lock(reader_mutex_);
   const Lsn oldest_snapshot_lsn =
-      reader_counts_.empty() ? snapshot_lsn_ : reader_counts_.begin()->first;
+      reader_counts_.empty() ? snapshot_lsn_ : reader_counts_.front().first;
+  reader_lock.unlock();
   spills_.erase(spills_.begin(), spills_.upper_bound(oldest_snapshot_lsn));
   if (is_moving_) {
     return;

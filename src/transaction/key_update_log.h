@@ -86,11 +86,15 @@ class KeyUpdateLog {
   bool is_moving_ GUARDED_BY(mutex_) = false;  // The oldest updates are being written to a run.
   runtime::WaitQueue move_finished_ GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<Run>> runs_ GUARDED_BY(mutex_);
-  Lsn snapshot_lsn_ GUARDED_BY(mutex_) = kInvalidLsn;
-  std::map<Lsn, size_t> reader_counts_ GUARDED_BY(mutex_);  // By snapshot_lsn_ at their start.
   Lsn discard_lsn_ GUARDED_BY(mutex_) = kInvalidLsn;
   TimePoint retry_time_ GUARDED_BY(mutex_);                                // After a failed move.
   std::map<Lsn, std::shared_ptr<const Spill>> spills_ GUARDED_BY(mutex_);  // By commit LSN.
+
+  // Every UPDATE and DELETE is a reader, and usually locks only this. It follows mutex_.
+  alignas(kCacheLineSize) AdaptiveMutex reader_mutex_;
+  Lsn snapshot_lsn_ GUARDED_BY(reader_mutex_) = kInvalidLsn;
+  // By snapshot_lsn_ at their start, in ascending order.
+  std::vector<std::pair<Lsn, size_t>> reader_counts_ GUARDED_BY(reader_mutex_);
 };
 
 }  // namespace walshift::transaction
