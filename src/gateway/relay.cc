@@ -1,5 +1,7 @@
 #include "gateway/relay.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "common/crypto.h"
 #include "common/log.h"
 
@@ -141,6 +143,11 @@ bool Relay::run() {
 }
 
 bool Relay::relay_bytes() {
+  task_->set_hot_memory_lister([this](PrefetchList& list) {
+    client_.list_hot_memory(list);
+    list.add_object(stream_.get());
+  });
+  const absl::Cleanup remove_lister = [this] { task_->set_hot_memory_lister(nullptr); };
   const runtime::PeerProbeScope probe_scope([this] {
     if (!token_.empty() && !filter_.is_inside_message() && client_.get_unsent_size() == 0) {
       client_.probe_client();
@@ -459,6 +466,9 @@ void Relay::send_input() {
 // Events of the stream and of the router end the wait too, by unparking the task.
 void Relay::wait_and_read_client(TimePoint deadline) {
   const bool was_backlogged = client_.get_unsent_size() >= kMaxBacklogSize;
+  if (client_.get_unsent_size() > 0) {
+    task_->yield_to_batch();
+  }
   const bool is_flushed = client_.try_flush();
   if (is_flushed) {
     client_.shrink_buffers();

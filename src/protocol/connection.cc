@@ -230,13 +230,14 @@ void Connection::shrink_buffers() {
   }
 }
 
-void Connection::prefetch_state() const {
-  prefetch_bytes(transport_.get());
-  prefetch_bytes(input_.data(), 2 * kCacheLineSize);
-  prefetch_bytes(output_.data(), kCacheLineSize);
+void Connection::list_hot_memory(PrefetchList& list) const {
+  list.add_object(this);
+  list.add_range(transport_.get(), 3 * kCacheLineSize);
+  list.add_range(input_.data(), 2 * kCacheLineSize);
+  list.add_range(output_.data(), kCacheLineSize);
   if (tls_ != nullptr) {
-    prefetch_bytes(tls_.get());
-    prefetch_bytes(encrypted_output_.data(), kCacheLineSize);
+    list.add_range(tls_.get());
+    list.add_range(encrypted_output_.data(), kCacheLineSize);
   }
 }
 

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "common/clock.h"
+#include "common/prefetch_list.h"
 #include "protocol/message.h"
 #include "runtime/memory_pool.h"
 #include "runtime/socket.h"
@@ -94,8 +95,8 @@ class Connection {
   // Frees the buffers that have grown. Invalidates the last message.
   void shrink_buffers();
 
-  // Prefetches the memory that a short request and its response use.
-  void prefetch_state() const;
+  // Adds the memory that a short request and its response use.
+  void list_hot_memory(PrefetchList& list) const;
 
   // Callers append whole messages to this buffer.
   std::string& get_output() { return output_; }

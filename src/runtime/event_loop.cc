@@ -27,7 +27,7 @@ class PostedFunction final : public Job {
 
 }  // namespace
 
-class EventLoop::Coroutine final : public Task, private Job {
+class EventLoop::Coroutine final : private Job, public Task {
  public:
   Coroutine(EventLoop& loop, std::function<void()> function)
       : scheduler_(loop.scheduler_),
@@ -43,10 +43,11 @@ class EventLoop::Coroutine final : public Task, private Job {
       if (deadline < timer_.deadline.load()) {
         scheduler_->set_timer(timer_, deadline);
       }
-      suspend(Suspension::kPark);
-      if (prefetch_state_) {
-        prefetch_state_();
+      hot_memory_.clear();
+      if (list_memory_) {
+        list_memory_(hot_memory_);
       }
+      suspend(Suspension::kPark);
     }
     status_.exchange(Status::kRunning);
   }
@@ -75,8 +76,8 @@ class EventLoop::Coroutine final : public Task, private Job {
     }
   }
 
-  void set_prefetcher(std::function<void()> prefetch_state) override {
-    prefetch_state_ = std::move(prefetch_state);
+  void set_hot_memory_lister(std::function<void(PrefetchList&)> list_memory) override {
+    list_memory_ = std::move(list_memory);
   }
 
   bool is_coroutine() const override { return true; }
@@ -106,7 +107,7 @@ class EventLoop::Coroutine final : public Task, private Job {
   // thread can then resume it at once.
   bool run_step(bool is_batched) override {
     if (suspension_ == Suspension::kPark) {
-      fiber_.prefetch_stack();
+      hot_memory_.prefetch_ranges();
     }
     is_batched_ = is_batched;
     set_current(this);
@@ -120,8 +121,11 @@ class EventLoop::Coroutine final : public Task, private Job {
       return true;
     } else if (suspension_ == Suspension::kYield) {
       schedule(/*is_urgent=*/false);
-    } else if (!status_.compare_exchange_strong(expected, Status::kParked)) {
-      schedule(is_urgent());
+    } else {
+      fiber_.list_stack(hot_memory_);
+      if (!status_.compare_exchange_strong(expected, Status::kParked)) {
+        schedule(is_urgent());
+      }
     }
     return false;
   }
@@ -133,7 +137,7 @@ class EventLoop::Coroutine final : public Task, private Job {
   const std::shared_ptr<Scheduler> scheduler_;
   EventLoop& loop_;
   Fiber fiber_;
-  std::function<void()> prefetch_state_;
+  std::function<void(PrefetchList&)> list_memory_;
   Scheduler::Timer timer_{*this};
 };
 

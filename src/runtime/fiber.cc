@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "common/cache_line.h"
 #include "runtime/stack_allocator.h"
 
 namespace walshift::runtime {
@@ -44,13 +43,18 @@ Fiber::Fiber(std::function<void()> function) {
 }
 
 // A session's stack also holds most of its state.
-void Fiber::prefetch_stack() const {
+void Fiber::list_stack(PrefetchList& list) const {
   constexpr size_t kMaxSize = size_t{6} << 10;
   constexpr size_t kSavedRegistersSize = 2 * kCacheLineSize;
-  if (suspended_frame_ != nullptr) {
-    const char* begin = suspended_frame_ - kSavedRegistersSize;
-    const char* end = static_cast<const char*>(callee_stack_.bottom) + callee_stack_.size;
-    prefetch_bytes(begin, std::min<size_t>(end - begin, kMaxSize));
+  constexpr size_t kMinPageSize = 4096;
+  const char* begin = suspended_frame_ - kSavedRegistersSize;
+  const char* end = static_cast<const char*>(callee_stack_.bottom) + callee_stack_.size;
+  for (size_t remaining_size = std::min<size_t>(end - begin, kMaxSize); remaining_size > 0;) {
+    const size_t size =
+        std::min(remaining_size, kMinPageSize - reinterpret_cast<uintptr_t>(begin) % kMinPageSize);
+    list.add_range(begin, size);
+    begin += size;
+    remaining_size -= size;
   }
 }
 

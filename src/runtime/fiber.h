@@ -4,6 +4,8 @@
 #include <functional>
 #include <memory>
 
+#include "common/prefetch_list.h"
+
 namespace walshift::runtime {
 
 // A function with its own stack. Adds to Boost.Context what a stack switch must also carry: the
@@ -19,7 +21,8 @@ class Fiber {
   // Called by the function, to return from resume.
   void suspend();
 
-  void prefetch_stack() const;
+  // Adds the innermost frames of the suspended function, in one range for each page.
+  void list_stack(PrefetchList& list) const;
 
   // Called by the function. Runs `function`, which must not throw, on another stack, as a part of
   // this fiber.

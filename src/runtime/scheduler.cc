@@ -238,17 +238,27 @@ void Scheduler::fill_batch(Batch& batch, Job& first_job) {
   for (size_t index = 1; index < size; ++index) {
     Job& job = jobs_.pop_transaction();
     batch.slots[index].store(&job, std::memory_order_relaxed);
-    prefetch_bytes(&job, 3 * kCacheLineSize);
+    prefetch_bytes(&job, sizeof(Job) + 4 * kCacheLineSize);
   }
   batch.next_index = 0;
   batch.pending_mask = batch.unstarted_mask = (1U << size) - 1;
   if (size > 1) {
     batches_.push_back(&batch);
+    // Without mutex_, another thread could run and destroy a job of a stalled batch.
+    for (const std::atomic<Job*>& slot : std::span(batch.slots).first(size)) {
+      const auto addresses = slot.load(std::memory_order_relaxed)->hot_memory_.get_addresses();
+      batch.hot_addresses.insert(batch.hot_addresses.end(), addresses.begin(), addresses.end());
+    }
   }
 }
 
 // Runs at least one step, and returns when the batch is empty or at batch_deadline_.
 void Scheduler::run_batch(Batch& batch) {
+  // A prefetch stalls on a TLB miss, but the misses of consecutive ones overlap.
+  for (const void* address : batch.hot_addresses) {
+    prefetch_bytes(address);
+  }
+  batch.hot_addresses.clear();
   while (true) {
     const uint32_t later_mask = batch.pending_mask >> batch.next_index << batch.next_index;
     const size_t index = std::countr_zero(later_mask != 0 ? later_mask : batch.pending_mask);

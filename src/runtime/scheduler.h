@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/adaptive_mutex.h"
+#include "common/prefetch_list.h"
 #include "runtime/job_queue.h"
 #include "runtime/poller.h"
 
@@ -27,6 +28,9 @@ class Job {
 
  protected:
   ~Job() = default;
+
+  // What the next step needs. Write it only while the job is not ready.
+  PrefetchList hot_memory_;
 
  private:
   friend class Scheduler;
@@ -97,6 +101,7 @@ class Scheduler {
     uint32_t unstarted_mask = 0;
     Duration cycle_time_sum{};  // Of the jobs that cycle_time_ does not cover yet.
     int cycle_count = 0;
+    std::vector<const void*> hot_addresses;  // Of its jobs, until run_batch prefetches them.
   };
 
   // Those with a Guard may release mutex_ for a while.

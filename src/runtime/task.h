@@ -11,6 +11,7 @@
 #include "common/error.h"
 #include "common/identifiers.h"
 #include "common/injection.h"
+#include "common/prefetch_list.h"
 #include "runtime/wait_event.h"
 #include "runtime/workload_class.h"
 
@@ -52,9 +53,9 @@ class Task : public std::enable_shared_from_this<Task> {
   // Null for a plain thread.
   virtual Fiber* get_fiber() { return nullptr; }
 
-  // A coroutine usually resumes on another core. It then prefetches its stack and calls
-  // `prefetch_state`, if that is set.
-  virtual void set_prefetcher(std::function<void()> /*prefetch_state*/) {}
+  // A coroutine usually resumes on another core, which prefetches its stack and what `list_memory`,
+  // if that is set, has listed when it parked.
+  virtual void set_hot_memory_lister(std::function<void(PrefetchList&)> /*list_memory*/) {}
 
   // The class of a new task is kTransaction. It takes effect when the task next becomes ready.
   void set_workload_class(WorkloadClass workload_class) {

@@ -122,9 +122,9 @@ Error shift_position(const Error& error, std::string_view prefix) {
 class QueryProcessor {
  public:
   explicit QueryProcessor(Session& session) : session_(session) {
-    task_.set_prefetcher([&session] { session.prefetch_state(); });
+    task_.set_hot_memory_lister([&session](PrefetchList& list) { session.list_hot_memory(list); });
   }
-  ~QueryProcessor() { task_.set_prefetcher(nullptr); }
+  ~QueryProcessor() { task_.set_hot_memory_lister(nullptr); }
 
   void resume_session(const ResumedSession& resumed) {
     using enum gateway::TransactionState;

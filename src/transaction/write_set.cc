@@ -15,10 +15,10 @@ WriteSet::WriteSet(std::shared_ptr<Spill> spill, size_t spilled_count)
       spilled_count_(spilled_count),
       spill_reader_(std::make_unique<Spill::Reader>(*spill_)) {}
 
-void WriteSet::prefetch_state() const {
-  prefetch_object(this);
+void WriteSet::list_hot_memory(PrefetchList& list) const {
+  list.add_object(this);
   if (!writes_.empty()) {
-    prefetch_bytes(&writes_.back(), 2 * sizeof(LinkedWrite));
+    list.add_range(&writes_.back(), 2 * sizeof(LinkedWrite));
   }
 }
 

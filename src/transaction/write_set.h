@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/prefetch_list.h"
 #include "transaction/key_update_log.h"
 #include "transaction/spill.h"
 
@@ -32,7 +33,7 @@ class WriteSet {
   void add_write(const Write& write);
 
   size_t get_memory_size() const { return memory_size_; }
-  void prefetch_state() const;
+  void list_hot_memory(PrefetchList& list) const;
 
   // The count does not go below that of the spilled writes, which are only cancelled.
   size_t get_write_count() const { return spilled_count_ + writes_.size(); }

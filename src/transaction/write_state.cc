@@ -48,9 +48,9 @@ WriteState::WriteState(LockTable& lock_table, SpilledLocks& spilled_locks,
   object_locks_.reserve(4);
 }
 
-void WriteState::prefetch_state() const {
-  prefetch_object(this);
-  write_set_->prefetch_state();
+void WriteState::list_hot_memory(PrefetchList& list) const {
+  list.add_object(this);
+  write_set_->list_hot_memory(list);
 }
 
 void WriteState::prefetch_key_locks() const {

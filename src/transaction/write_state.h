@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/memory_budget.h"
+#include "common/prefetch_list.h"
 #include "runtime/row_admission.h"
 #include "transaction/lock/fast_path_locks.h"
 #include "transaction/lock/spilled_locks.h"
@@ -99,7 +100,7 @@ class WriteState {
   void release_written_keys(Lsn commit_lsn, KeyUpdateLog& exclusive_update_log);
 
   // For a transaction that resumes on another core.
-  void prefetch_state() const;
+  void list_hot_memory(PrefetchList& list) const;
 
  private:
   // Approximates the memory of a request and its lock table entry.

@@ -470,12 +470,12 @@ void Session::copy_statement_settings() {
       .is_deferrable = settings_.get_number(deferrable_setting) != 0};
 }
 
-void Session::prefetch_state() {
-  connection_.prefetch_state();
-  statements_.prefetch_state();
-  prefetch_bytes(read_as_only_writer(status_.query).data(), 2 * kCacheLineSize);
-  prefetch_bytes(search_path_.data(), kCacheLineSize);
-  transaction_block_.prefetch_state();
+void Session::list_hot_memory(PrefetchList& list) {
+  connection_.list_hot_memory(list);
+  statements_.list_hot_memory(list);
+  list.add_range(read_as_only_writer(status_.query).data(), 2 * kCacheLineSize);
+  list.add_range(search_path_.data(), kCacheLineSize);
+  transaction_block_.list_hot_memory(list);
 }
 
 void Session::report_changed_settings() {

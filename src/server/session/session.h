@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/prefetch_list.h"
 #include "protocol/connection.h"
 #include "protocol/scram.h"
 #include "server/session/request_memory.h"
@@ -98,8 +99,8 @@ class Session final : public sql::SessionContext {
     return statement_settings_;
   }
 
-  // For Task::set_prefetcher.
-  void prefetch_state();
+  // For Task::set_hot_memory_lister.
+  void list_hot_memory(PrefetchList& list);
 
   // Like Engine::parse_statements, with a reservation in get_request_memory.
   std::vector<sql::Statement> parse_statements(std::string_view text);

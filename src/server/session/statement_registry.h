@@ -7,7 +7,7 @@
 #include <set>
 #include <string>
 
-#include "common/cache_line.h"
+#include "common/prefetch_list.h"
 #include "server/session/portal.h"
 #include "server/session/session_memory.h"
 #include "sql/engine/saved_plan.h"
@@ -94,8 +94,8 @@ class StatementRegistry {
   void prefetch_statement(std::string_view name) {
     prefetch_object(get_recent_statement(name).get());
   }
-  // Prefetches what the next Bind message destroys.
-  void prefetch_state() const { prefetch_object(unnamed_portal_.portal.get()); }
+  // Adds what the next Bind message destroys.
+  void list_hot_memory(PrefetchList& list) const { list.add_object(unnamed_portal_.portal.get()); }
 
  private:
   struct StatementEntry {

@@ -99,11 +99,11 @@ transaction::Transaction& TransactionBlock::get_transaction() {
   return *transaction_;
 }
 
-void TransactionBlock::prefetch_state() {
-  prefetch_object(advisory_locks_.get_owner().get());
+void TransactionBlock::list_hot_memory(PrefetchList& list) {
+  list.add_object(advisory_locks_.get_owner().get());
   if (const auto* write_state =
           transaction_ ? transaction_->get_context().find_write_state() : nullptr) {
-    write_state->prefetch_state();
+    write_state->list_hot_memory(list);
   }
 }
 
@@ -227,7 +227,7 @@ void TransactionBlock::end_transaction(bool is_committed) {
   } else if (DeferredAdvances* advances = session_.find_deferred_advances()) {
     advances->on_commit();
   }
-  transaction_->rollback();  // It can wait, and prefetch_state then reads the transaction.
+  transaction_->rollback();  // It can wait, and list_hot_memory then reads the transaction.
   transaction_.reset();
   published_snapshot_.reset();
   session_.get_status().task->set_urgent(false);

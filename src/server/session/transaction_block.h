@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/prefetch_list.h"
 #include "server/session/session_memory.h"
 #include "server/settings/settings.h"
 #include "sql/deferred_checks.h"
@@ -91,7 +92,7 @@ class TransactionBlock {
   void rollback_to_last_savepoint();
   bool has_savepoints() const { return !savepoints_.empty(); }
 
-  void prefetch_state();
+  void list_hot_memory(PrefetchList& list);
 
   // Call it after a statement. Shows the snapshot that a REPEATABLE READ block keeps.
   void publish_held_snapshot();
