@@ -45,3 +45,26 @@ compactions hold the disk. CI runs 1,000. Each of seven planted misuses of the p
 The integration test of retained values found what the model lacked. A compaction of 93 MB ran into a disk with 70 MB
 beside 152 MB of an abandoned slot's WAL. After that error RocksDB starts no compaction whose inputs exceed the free
 space, so the standby never caught up. Slots now yield to a compaction if that makes it fit.
+
+## Loads
+
+`bench.full_disks` on tmpfs, one run each, on 24 shared cores at load averages of 60 to 110. Times therefore say little.
+
+| Disks, share | Before (ebcbfb4c) | After (testing build) |
+|---|---|---|
+| 2.4 GB, 58% | Completes | Completes; at least 282 MB free |
+| 1.2 GB, 58% | All four nodes report `disk_full` | Completes; at least 84 MB free |
+| 2.4 GB, 80%, then 40 s of orders at 5,000/s beside a slot | The load gets 53100 | Completes; orders had p99 21 ms and maximum 85 ms; at least 160 MB free |
+| The same again, with the estimate below | | No statement failed, but three nodes reported `disk_full` during the load, so no orders ran |
+| 1.6 GB, 58%, one standby paused 80% of the time | 53100 | No error and no reseed, but that standby reported `disk_full` and `replication_stalled` |
+
+The second and third rows preceded that estimate. The slowest transaction of a load took 3.3 to 5.6 s. The
+cost for short transactions was not measured.
+
+**The slow standby.** Nothing throttles a standby's replay by its own compaction backlog. Its base level grew to
+650 MB against a target of 33, and each compaction of level 0 rewrites all of it. With an estimate from level 0 alone,
+such a compaction ran out of space and the standby stopped for good. The estimate now includes the base level, and the
+standby recovers, but the compaction can still exceed the free space. Replay should wait for an oversized base level.
+
+**A backup's hold** was first revoked at once. In 2 of 10 runs its test's filler then took the freed space too, while
+it was still filling the disk. A shortage must now last 1.5 s, which also spares a long backup a brief dip.
