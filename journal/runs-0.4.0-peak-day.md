@@ -354,3 +354,8 @@ commits.
 - **Admission bounded the import's effect on commits:** the slowest 1% waited 46 ms for replay, against 98 ms, and the import
   ran at 22,000 rows/s instead of 55,000. No attempt took over 305 ms outside the switchover. The rest of the latency is the
   clients' backlog, which a saturated primary cannot work off.
+
+## Third run
+
+Questions: what have the changes since ebcbfb4 gained on the same VMs, where does the time go now, and do the load and the
+zone losses hold at full size with the disk ledger? All need separate disks and a real round trip, so the setup is the same.
