@@ -1,6 +1,7 @@
 """Helpers for the tests of open bugs. Each test asserts the correct behavior."""
 
 import os
+import shutil
 import subprocess
 import threading
 from pathlib import Path
@@ -103,11 +104,16 @@ def restart_on_small_disk(node, size_mib):
 
 
 def fill_disk(directory, remaining_mib=0):
-    """Allocates all but `remaining_mib` of the tmpfs from restart_on_small_disk."""
+    """Allocates all but `remaining_mib` of the tmpfs from restart_on_small_disk.
+
+    WAL that the node removes in reaction stays free, as it would after a faster allocation.
+    """
     with (directory / "filler").open("ab") as file:
-        while free_size := (space := os.statvfs(directory)).f_bavail * space.f_frsize:
+        max_size = os.fstat(file.fileno()).st_size + shutil.disk_usage(directory).free + MIB
+        while free_size := min(shutil.disk_usage(directory).free,
+                               max_size - (size := os.fstat(file.fileno()).st_size)):
             try:
-                os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, free_size)
+                os.posix_fallocate(file.fileno(), size, free_size)
             except OSError:  # The node has taken some of it.
                 continue
         file.truncate(os.fstat(file.fileno()).st_size - remaining_mib * MIB)
