@@ -144,6 +144,9 @@ void Catalog::update_lookup_maps(Oid oid, bool is_present) {
     if (!index->is_primary_key()) {
       update_entry(relations_by_storage_id_, index->storage_id, {table, index});
     }
+    if (index->log_storage_id != 0) {
+      update_entry(relations_by_storage_id_, index->log_storage_id, {table, index});
+    }
     if (index->constraint_oid != kInvalidOid) {
       update_entry(relations_by_constraint_oid_, index->constraint_oid, {table, index});
     }
@@ -266,6 +269,9 @@ std::vector<StorageId> Catalog::list_dropped_storage_ids(std::span<const Change>
       ids.insert(table->storage_id);
       for (const Index& index : table->indexes) {
         ids.insert(index.storage_id);
+        if (index.log_storage_id != 0) {
+          ids.insert(index.log_storage_id);
+        }
       }
     }
   }

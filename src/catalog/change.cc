@@ -17,6 +17,8 @@ static bool is_defined(Identity identity, FormatVersion) {
   return false;
 }
 
+static bool is_defined(BuildState state, FormatVersion) { return state <= BuildState::kMerging; }
+
 static bool is_defined(ReferentialAction action, FormatVersion) {
   switch (action) {
     case ReferentialAction::kNoAction:
@@ -71,7 +73,8 @@ static auto get_fields(Index& object) {
                   object.constraint_oid, object.elements, object.predicate,
                   object.expression_columns, object.included_columns, object.are_nulls_distinct,
                   object.is_valid, codec::kSinceVersion2, object.replaced_oid,
-                  codec::kSinceVersion3, object.has_verified_keys);
+                  codec::kSinceVersion3, object.has_verified_keys, codec::kSinceVersion4,
+                  object.build_state, object.log_storage_id, object.rebuilt_oid);
 }
 
 static auto get_fields(IndexElement& object) {

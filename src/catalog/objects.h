@@ -77,6 +77,13 @@ struct IndexElement {
   types::KeyOrder order;
 };
 
+// What writers do for an index during a concurrent build from sorted entries.
+enum class BuildState : uint8_t {
+  kNone,     // They maintain its entries.
+  kLoading,  // They only add each entry that they would add or remove to its change log.
+  kMerging,  // They maintain its entries, of which those in the log can be outdated or missing.
+};
+
 struct Index {
   Oid oid = kInvalidOid;
   std::string name;
@@ -94,8 +101,21 @@ struct Index {
   // Set for a copy of that index which uses Unicode rules before the catalog does.
   Oid replaced_oid = kInvalidOid;
   bool has_verified_keys = false;  // If false, release 0.1.0 can have computed some of its keys.
+  BuildState build_state = BuildState::kNone;
+  StorageId log_storage_id = 0;   // Of the change log, or 0 with BuildState::kNone.
+  Oid rebuilt_oid = kInvalidOid;  // For REINDEX CONCURRENTLY: the index that gets this storage.
 
   bool is_primary_key() const { return storage_id == 0; }
+  bool is_loading() const { return build_state == BuildState::kLoading; }
+  // Gives the index empty storage that writers maintain.
+  void reset_storage(StorageId new_storage_id) {
+    storage_id = new_storage_id;
+    end_build();
+  }
+  void end_build() {
+    build_state = BuildState::kNone;
+    log_storage_id = 0;
+  }
   // True for a partial index or an index on an expression.
   bool has_expressions() const;
   types::KeyOrder get_order(size_t position) const {

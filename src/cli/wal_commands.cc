@@ -9,6 +9,7 @@
 #include "node/directory.h"
 #include "slot/command.h"
 #include "transaction/record/commit_record.h"
+#include "transaction/record/load_record.h"
 #include "wal/segment.h"
 #include "wal/verifier.h"
 
@@ -69,6 +70,12 @@ std::string describe_known_payload(const wal::Record& record) {
     case wal::RecordType::kStatistics: {
       const catalog::TableStatistics statistics = catalog::decode_statistics(record.payload);
       return fmt::format("storage={} rows={}", statistics.storage_id, statistics.row_count);
+    }
+    case wal::RecordType::kLoad: {
+      constexpr std::string_view kStepNames[] = {"entries", "submit", "end", "discard"};
+      const transaction::LoadRecord load = transaction::decode_load_record(record.payload);
+      return fmt::format("storage={} step={}", load.storage_id,
+                         kStepNames[static_cast<size_t>(load.step)]);
     }
     case wal::RecordType::kStatus:
       return wal::decode_status(record.payload) ? "on" : "off";

@@ -23,6 +23,7 @@ constexpr size_t kTypicalRecordSize = 200;
 bool is_ignored(const wal::Record& record) {
   return record.type == RecordType::kSequence || record.type == RecordType::kTime ||
          record.type == RecordType::kStatistics || record.type == RecordType::kChunk ||
+         record.type == RecordType::kLoad ||
          (record.type == RecordType::kSlot && !slot::is_backfill_command(record.payload));
 }
 

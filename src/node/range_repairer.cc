@@ -11,6 +11,7 @@
 #include "node/node.h"
 #include "replication/failure_log.h"
 #include "storage/range_repair.h"
+#include "transaction/apply/load_tracker.h"
 #include "transaction/range_source.h"
 
 namespace walshift::node {
@@ -45,6 +46,7 @@ void send_key_range(replication::Channel& channel, const transaction::Database& 
     throw Error(sql_state::kCannotConnectNow, "cannot send rows as of {}: replay is at {}",
                 format_lsn(min_lsn), format_lsn(snapshot->lsn));
   }
+  transaction::check_no_incomplete_load(database.get_store(), snapshot->rows, range);
   std::string frame;
   ByteWriter(frame).write_fixed(database.get_wal().get_term_at(snapshot->lsn));
   ByteWriter(frame).write_fixed(snapshot->lsn);

@@ -120,6 +120,7 @@ void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
     case kRichTransaction:
     case kSequence:
     case kStatistics:
+    case kLoad:
     case kChunk:
       database_.apply_record(record);
       if (record.end_lsn == limit_lsn ||

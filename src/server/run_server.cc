@@ -21,6 +21,7 @@
 #include "server/cluster_creation.h"
 #include "server/http/credentials.h"
 #include "server/http/http_server.h"
+#include "server/index_build_task.h"
 #include "server/logical/registration.h"
 #include "server/migration_task.h"
 #include "server/relay/relay_service.h"
@@ -36,6 +37,7 @@
 #include "server/system/cluster_settings.h"
 #include "server/system/cursor_view.h"
 #include "server/system/lock_views.h"
+#include "server/system/progress_views.h"
 #include "server/system/statement_views.h"
 
 namespace walshift::server {
@@ -155,6 +157,7 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   register_administration_functions(engine.get_functions());
   register_statistics_views(engine.get_virtual_tables(), engine.get_functions());
   register_lock_views(engine);
+  register_progress_views(engine.get_virtual_tables());
   register_statement_views(engine);
   register_cursor_view(engine);
   register_logical_replication(engine);
@@ -178,6 +181,7 @@ int serve_until_signal(SettingService& settings, const Path& configuration_path,
   http_server.start();
   runtime::EventLoop migration_loop("migration");
   migration_loop.spawn([&server] { run_migration_task(server); });
+  migration_loop.spawn([&server] { run_index_build_task(server); });
   runtime::EventLoop statistics_loop("statistics");
   statistics_loop.spawn([&server] { run_statistics_task(server); });
   timer_loop.spawn([&node] { log_problems(*node); });

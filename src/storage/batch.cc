@@ -120,6 +120,7 @@ void Batch::clear() {
   }
   erased_ranges_.clear();
   compacted_ranges_.clear();
+  loaded_ranges_.clear();
   size_ = 0;
   arena_.release();
 }

@@ -47,6 +47,10 @@ class Batch {
   void compact_range(KeyRange range) { compacted_ranges_.push_back(std::move(range)); }
   const std::vector<KeyRange>& get_compacted_ranges() const { return compacted_ranges_; }
 
+  // Makes the caches forget `range`, to which the FileIngester has added keys.
+  void report_loaded_range(KeyRange range) { loaded_ranges_.push_back(std::move(range)); }
+  const std::vector<KeyRange>& get_loaded_ranges() const { return loaded_ranges_; }
+
   // Orders the mutations by key, and those of one key by the order of addition. `pool`, unless it
   // is null, shares the work.
   void sort_mutations(ForkJoinPool* pool = nullptr);
@@ -67,6 +71,7 @@ class Batch {
   std::vector<Mutation> unsorted_mutations_;  // Only sort_mutations uses it.
   std::vector<KeyRange> erased_ranges_;
   std::vector<KeyRange> compacted_ranges_;
+  std::vector<KeyRange> loaded_ranges_;
   size_t size_ = 0;
 };
 

@@ -44,11 +44,22 @@ bool BlockRepair::try_repair(const rocksdb::Status& status) {
 
 // The file is still in the page cache, and no reader or compaction has it yet.
 void ParityListener::OnTableFileCreated(const rocksdb::TableFileCreationInfo& file) {
-  if (!is_enabled_ || !file.status.ok() || file.file_size == 0) {
+  if (file.status.ok() && file.file_size > 0) {
+    add_parity(file.file_path);
+  }
+}
+
+void ParityListener::OnExternalFileIngested(rocksdb::DB*,
+                                            const rocksdb::ExternalFileIngestionInfo& file) {
+  add_parity(file.internal_file_path);
+}
+
+void ParityListener::add_parity(const Path& path) const {
+  if (!is_enabled_) {
     return;
   }
   try {
-    write_parity_file(file.file_path);
+    write_parity_file(path);
   } catch (const Error& error) {
     log_warning("a table file has no parity until the background scan reaches it: {}",
                 error.what());

@@ -48,10 +48,14 @@ class ParityListener final : public rocksdb::EventListener {
   bool is_enabled() const { return is_enabled_; }
 
   void OnTableFileCreated(const rocksdb::TableFileCreationInfo& file) override;
+  void OnExternalFileIngested(rocksdb::DB*,
+                              const rocksdb::ExternalFileIngestionInfo& file) override;
   void OnTableFileDeleted(const rocksdb::TableFileDeletionInfo& file) override;
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override;
 
  private:
+  void add_parity(const Path& path) const;
+
   const bool can_repair_from_peers_;
   std::atomic<bool> is_enabled_ = false;
   Mutex mutex_;

@@ -104,7 +104,10 @@ class WarningLogger final : public rocksdb::Logger {
   void Logv(const char* format, va_list arguments) override {
     std::array<char, 1024> line;
     std::vsnprintf(line.data(), line.size(), format, arguments);
-    log_warning("row store: {}", line.data());
+    // RocksDB opens each ingested file once before the manifest has its id.
+    if (std::string_view(line.data()).find("opened without unique ID") == std::string_view::npos) {
+      log_warning("row store: {}", line.data());
+    }
   }
 };
 

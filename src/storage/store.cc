@@ -20,6 +20,7 @@
 #include "storage/batch.h"
 #include "storage/block_repair.h"
 #include "storage/compaction_reserver.h"
+#include "storage/file_ingester.h"
 #include "storage/hot_set.h"
 #include "storage/key_filter.h"
 #include "storage/memtable.h"
@@ -175,6 +176,7 @@ class Store::Writer {
 
   void write_batch(Batch& batch, Lsn applied_lsn) {
     key_filter_.remove_tables(batch.get_erased_ranges());
+    key_filter_.remove_tables(batch.get_loaded_ranges());
     expand_small_erased_ranges(database_, batch);
     WriteBatchEncoder encoder(batch.get_size(), batch.get_mutations().size() + 1);
     encoder.add_put(kAppliedLsnKey, {applied_lsn, {}});
@@ -211,7 +213,9 @@ class Store::Writer {
     cache_.get_budget().set_reserved_size(key_filter_.get_memory_size() +
                                           pacer_.get_excess_memtable_size());
     cache_.finish_write(batch, sequence, patcher_);
-    range_cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(), sequence, patcher_);
+    std::vector<KeyRange> changed_ranges = batch.get_erased_ranges();
+    std::ranges::copy(batch.get_loaded_ranges(), std::back_inserter(changed_ranges));
+    range_cache_.apply_writes(batch.get_mutations(), changed_ranges, sequence, patcher_);
     const std::vector<KeyRange>& erased_ranges = batch.get_erased_ranges();
     reclaimer_.add_ranges(erased_ranges, sequence,
                           !erased_ranges.empty() && can_unlink_files_(applied_lsn)
@@ -390,6 +394,10 @@ Store::Store(const StoreOptions& options)
   range_cache_ = std::make_unique<RangeCache>(budget, database_->GetLatestSequenceNumber());
   writer_ = std::make_unique<Writer>(*database_, budget, *range_cache_, options);
   hot_set_ = std::make_unique<HotSet>(*this, writer_->get_value_cache(), *range_cache_);
+  ingester_ =
+      std::make_unique<FileIngester>(*database_, options, [this](std::string_view key, Lsn lsn) {
+        return repaired_ranges_->includes_change(key, lsn);
+      });
 }
 
 Store::~Store() { compaction_reserver_->cancel_waits(); }
@@ -420,6 +428,10 @@ void Store::write_batch(Batch& batch, Lsn applied_lsn) {
   if (!uses_parity() && has_version_4_(applied_lsn)) {
     parity_listener_->enable_parity();
   }
+  for (const KeyRange& range : batch.get_erased_ranges()) {
+    ingester_->cancel_loads(range);
+  }
+  const FileIngester::SequenceLock lock(*ingester_);
   writer_->write_batch(batch, applied_lsn);
   ScanPermit::record_written_keys(batch.get_mutations().size());
   batch.clear();
@@ -460,6 +472,7 @@ std::optional<Lsn> Store::read_value(const SnapshotPtr& snapshot, std::string_vi
 }
 
 void Store::flush() {
+  ingester_->flush_files();
   // Once RocksDB 7.8 has recovered from a full disk, Flush can return OK without waiting.
   const Lsn applied_lsn = get_applied_lsn();
   while (true) {

@@ -23,6 +23,7 @@ namespace walshift::storage {
 
 class Batch;
 class CompactionReserver;
+class FileIngester;
 class HotSet;
 class ParityListener;
 class RangeCache;
@@ -195,7 +196,9 @@ class Store {
 
   HotSet& get_hot_set() { return *hot_set_; }
 
-  // Blocks the thread until all batches written so far are durable.
+  FileIngester& get_ingester() const { return *ingester_; }
+
+  // Blocks the thread until all batches written, and all blocks loaded, so far are durable.
   void flush();
 
   // Creates a consistent copy, by hard links, in `output_directory`, which must not exist.
@@ -223,6 +226,7 @@ class Store {
   std::unique_ptr<RangeCache> range_cache_;
   std::unique_ptr<Writer> writer_;
   std::unique_ptr<HotSet> hot_set_;
+  std::unique_ptr<FileIngester> ingester_;
 };
 
 }  // namespace walshift::storage

@@ -3,13 +3,26 @@
 #include "transaction/apply/xid_tracker.h"
 #include "transaction/database.h"
 #include "transaction/primary_state.h"
+#include "transaction/record/load_record.h"
 
 namespace walshift::transaction {
 
 TransactionContext::TransactionContext(Database& database, const TransactionOptions& options)
     : database_(database), options_(options) {}
 
-TransactionContext::~TransactionContext() { end_xid(); }
+TransactionContext::~TransactionContext() {
+  end_xid();
+  discard_loads();
+}
+
+// If the term has ended, the next term-start record has the same effect.
+void TransactionContext::discard_loads() {
+  for (; !loaded_ids_.empty(); loaded_ids_.pop_back()) {
+    std::ignore = database_.get_wal().append(
+        wal::RecordType::kLoad, encode_load_record({LoadStep::kDiscard, loaded_ids_.back()}),
+        options_.term);
+  }
+}
 
 void TransactionContext::check_writable(std::string_view command) const {
   if (options_.term == 0 || options_.is_read_only) {

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 #include <string_view>
+#include <vector>
 
+#include "catalog/objects.h"
 #include "common/clock.h"
 #include "common/identifiers.h"
 
@@ -89,6 +92,14 @@ class TransactionContext {
   // one. Assigns none, and works on a standby.
   Xid get_reference_xid();
 
+  // Records that a LoadWriter fills `storage_id`. discard_loads, which does not wait, must follow
+  // the transaction's commit record, and erases those that the catalog then lacks.
+  void add_loaded_storage(catalog::StorageId storage_id) { loaded_ids_.push_back(storage_id); }
+  bool is_storage_loaded(catalog::StorageId storage_id) const {
+    return std::ranges::count(loaded_ids_, storage_id) > 0;
+  }
+  void discard_loads();
+
  private:
   WriteState& create_write_state();
 
@@ -99,6 +110,7 @@ class TransactionContext {
   Xid reference_xid_ = 0;
   std::shared_ptr<PrimaryState> primary_state_;
   std::unique_ptr<WriteState> write_state_;
+  std::vector<catalog::StorageId> loaded_ids_;
 };
 
 }  // namespace walshift::transaction

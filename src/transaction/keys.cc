@@ -132,6 +132,20 @@ std::optional<IndexEntry> try_make_index_entry(const catalog::Table& table,
   }
 }
 
+IndexEntry make_log_entry(const catalog::Index& index, const IndexEntry& entry) {
+  return {make_storage_prefix(index.log_storage_id)
+              .append(remove_storage_prefix(entry.key))
+              .append(entry.value),
+          entry.value};
+}
+
+IndexEntry decode_log_entry(const catalog::Index& index, std::string_view key,
+                            std::string_view value) {
+  key = remove_storage_prefix(key);
+  return {make_storage_prefix(index.storage_id).append(key.substr(0, key.size() - value.size())),
+          std::string(value)};
+}
+
 void check_key_size(std::string_view key, std::initializer_list<std::string_view> stored_keys) {
   const auto is_too_long = [](std::string_view bytes) { return bytes.size() > kMaxKeySize; };
   if (is_too_long(key) && std::ranges::none_of(stored_keys, is_too_long)) {

@@ -10,6 +10,7 @@
 //   row                 table id, primary key or row id       -> row
 //   unique index entry  index id, columns (none null)         -> primary key or row id
 //   other index entry   index id, columns, primary key/row id -> empty
+//   index change log    log id, key and value of an entry     -> value of that entry
 //   system key          0, SystemKey, big-endian number       -> see SystemKey
 namespace walshift::transaction {
 
@@ -30,6 +31,7 @@ enum class SystemKey : char {
   kChunkValues = 'm',
   kOpenValues = 'n',
   kBackfilledStorage = 'f',  // By storage id: see ValueReclaimer::retain_storage.
+  kLoad = 'i',               // By storage id: see apply/load_tracker.h.
   kSampledCommitTime = 'k',  // See record/commit_time.h.
   kSpillLock = 'w',          // See spilled_locks.h. Only in the lock table.
   kObjectLock = 'l',         // By object id. Only in the lock table.
@@ -72,6 +74,11 @@ IndexEntry make_index_entry(const catalog::Table& table, const catalog::Index& i
 std::optional<IndexEntry> try_make_index_entry(const catalog::Table& table,
                                                const catalog::Index& index, const RowValues& values,
                                                std::string_view row_key, IndexEvaluator* evaluator);
+
+// These convert between an entry of `index` and its record in the change log of that index.
+IndexEntry make_log_entry(const catalog::Index& index, const IndexEntry& entry);
+IndexEntry decode_log_entry(const catalog::Index& index, std::string_view key,
+                            std::string_view value);
 
 // The store keeps some keys in memory, and copies them many times.
 inline constexpr size_t kMaxKeySize = size_t{64} << 10;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "common/mutex.h"
+#include "transaction/bulk/build_registry.h"
 #include "transaction/counters.h"
 #include "transaction/key_update_log.h"
 #include "transaction/missing_key_filter.h"
@@ -30,6 +31,7 @@ class PrimaryState : public TermLog {
   KeyUpdateLog& get_key_update_log() { return key_update_log_; }
   KeyUpdateLog& get_exclusive_update_log() { return exclusive_update_log_; }
   MissingKeyFilter& get_missing_key_filter() { return missing_key_filter_; }
+  BuildRegistry& get_build_registry() { return build_registry_; }
   PublicationEvents& get_publication_events() { return publication_events_; }
 
   // Keeps the locks and pending versions of a commit whose session stopped waiting for it.
@@ -66,6 +68,7 @@ class PrimaryState : public TermLog {
   KeyUpdateLog key_update_log_{spill_directory_};
   KeyUpdateLog exclusive_update_log_{spill_directory_, KeyUpdateKind::kExclusiveUpdate};
   MissingKeyFilter missing_key_filter_;
+  BuildRegistry build_registry_;
   PublicationEvents publication_events_;
   std::atomic<size_t> catalog_append_count_ = 0;
   std::atomic<Lsn> catalog_end_lsn_ = kInvalidLsn;  // Written under mutex_.

@@ -69,6 +69,12 @@ class IndexEvaluator {
 
   // Returns whether release 0.1.0 can have stored other keys in `index` than evaluate_key gives.
   virtual bool may_have_outdated_keys(const catalog::Table& table, const catalog::Index& index) = 0;
+
+  // Returns an evaluator of `index` for another thread, or null if its functions forbid that.
+  virtual std::unique_ptr<IndexEvaluator> create_worker_evaluator(const catalog::Table& /*table*/,
+                                                                  const catalog::Index& /*index*/) {
+    return nullptr;
+  }
 };
 
 // Returns the key of the row whose primary key columns, in index order, are `key_values`.

@@ -66,6 +66,7 @@ void Transaction::commit_and_restart() {
 void Transaction::rollback() {
   context_.take_write_state().reset();
   context_.end_xid();
+  context_.discard_loads();
   visibility_.end_transaction();
   publications_.reset();
 }

@@ -34,6 +34,8 @@ std::string_view get_record_type_name(RecordType type) {
       return "rich_transaction";
     case RecordType::kStatistics:
       return "statistics";
+    case RecordType::kLoad:
+      return "load";
     case RecordType::kSequence:
       return "sequence";
     case RecordType::kStatus:

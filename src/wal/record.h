@@ -31,6 +31,7 @@ enum class RecordType : uint8_t {
   kClusterVersion = 17,  // The FormatVersion that later records may use, 4 bytes.
   kTime = 18,            // From version 4: the primary's WallTime, 8 bytes.
   kStatistics = 19,      // From version 4: those of one table (catalog/statistics.h).
+  kLoad = 20,            // From version 4: transaction/record/load_record.h
 
   // A chunked transaction: a begin record, chunks, and a commit or abort record, interleaved with
   // other records. A term-start record aborts the open ones. A begin record has no payload; the

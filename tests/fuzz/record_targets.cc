@@ -10,6 +10,7 @@
 #include "tests/unit/catalog/sample_objects.h"
 #include "tests/unit/wal/record_support.h"
 #include "transaction/record/commit_record.h"
+#include "transaction/record/load_record.h"
 #include "types/external_value.h"
 #include "types/row_codec.h"
 #include "wal/record.h"
@@ -68,6 +69,12 @@ void parse_payload(const wal::Record& record) {
     case RecordType::kStatistics:
       catalog::decode_statistics(record.payload);
       break;
+    case RecordType::kLoad: {
+      const transaction::LoadRecord load = transaction::decode_load_record(record.payload);
+      transaction::LoadState().add_block(load.storage_id, load.block);
+      transaction::decode_load_state(load.block);
+      break;
+    }
     case RecordType::kSlot:
       slot::is_backfill_command(record.payload);
       slot::describe_command(slot::decode_command(record.payload));
@@ -156,6 +163,9 @@ void add_record_targets(Targets& targets) {
       parse_wal,
       {make_rich_record(EntryType::kUpdate, row), make_rich_record(EntryType::kUpdate, wide_row),
        static_cast<char>(RecordType::kStatistics) + catalog::encode_statistics(statistics),
+       static_cast<char>(RecordType::kLoad) +
+           transaction::encode_load_record(
+               {transaction::LoadStep::kEntries, 1, std::string_view("\0\2\1a\1v\1\1b\0", 10)}),
        make_rich_record(EntryType::kTruncate, transaction::encode_truncation({{1, 2}})),
        make_rich_record(EntryType::kMessage, transaction::encode_message({true, "a", "b"})),
        make_catalog_record(catalog::make_orders_table()),

@@ -68,6 +68,9 @@ InsertStmt: INSERT INTO shop.orders VALUES (2, 'a')
 LockStmt: LOCK shop.orders IN ACCESS SHARE MODE; SELECT 1
 RenameStmt: ALTER TABLE shop.orders RENAME TO renamed
 RenameStmt: ALTER TABLE shop.orders RENAME note TO renamed
+ReindexStmt: REINDEX INDEX shop.by_note
+ReindexStmt: REINDEX SCHEMA shop
+ReindexStmt: REINDEX TABLE CONCURRENTLY shop.orders
 RenameStmt: ALTER INDEX shop.by_note RENAME TO renamed
 RenameStmt: ALTER PUBLICATION changes RENAME TO renamed
 RenameStmt: ALTER VIEW shop.summary RENAME TO renamed

@@ -112,6 +112,7 @@ constexpr Handler kHandlers[] = {
     {"GrantStmt", ddl::execute_grant, "GRANT or REVOKE"},
     {"IndexStmt", ddl::execute_create_index, "CREATE INDEX"},
     {"LockStmt", execute_lock_table},
+    {"ReindexStmt", ddl::execute_reindex, "REINDEX"},
     {"RenameStmt", ddl::execute_rename, "ALTER ... RENAME"},
     {"TruncateStmt", ddl::execute_truncate, "TRUNCATE TABLE", RoutineRestriction::kNoSchemaChange},
     {"VacuumStmt", ddl::execute_vacuum},

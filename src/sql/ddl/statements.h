@@ -12,6 +12,9 @@ std::string execute_create_index(const Node& statement, Context& context);
 std::string execute_rename(const Node& statement, Context& context);
 std::string execute_truncate(const Node& statement, Context& context);
 
+// reindex.cc
+std::string execute_reindex(const Node& statement, Context& context);
+
 // comment.cc
 std::string execute_comment(const Node& statement, Context& context);
 // Replaces an entry in the ObjectComments of the locked `container_oid`. An empty text removes it.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/vector_types.h"
 #include "sql/executor/foreign_keys.h"
 #include "sql/executor/standalone_evaluator.h"
@@ -96,7 +97,7 @@ void TableEditor::store_table() {
   }
   for (const catalog::Index& index : table_.indexes) {
     if (index.is_valid && original_->find_index(index.oid) == nullptr) {
-      transaction.get_schema_writer().build_index(table_, index);
+      build_index(table_, index, "CREATE INDEX", context_);
     }
   }
 }
@@ -204,7 +205,7 @@ void assign_new_storage(catalog::Table& table, Context& context) {
   table.storage_id = context.allocate_oid();
   table.missing_values.clear();
   for (catalog::Index& index : table.indexes) {
-    index.storage_id = context.allocate_oid();
+    index.reset_storage(context.allocate_oid());
   }
 }
 

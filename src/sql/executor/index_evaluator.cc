@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "sql/executor/pipeline.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
 #include "transaction/transaction.h"
@@ -31,12 +32,20 @@ class SessionIndexEvaluator final : public transaction::IndexEvaluator {
     return !index.has_verified_keys && get_compiled_index(table, index).has_cast_to_seconds;
   }
 
+  std::unique_ptr<IndexEvaluator> create_worker_evaluator(const catalog::Table& table,
+                                                          const catalog::Index& index) override {
+    auto evaluator = std::make_unique<SessionIndexEvaluator>(session_);
+    return evaluator->get_compiled_index(table, index).is_parallel_safe ? std::move(evaluator)
+                                                                        : nullptr;
+  }
+
  private:
   // A pointer is null where the index has no expression.
   struct CompiledIndex {
     std::unique_ptr<StandaloneEvaluator> predicate;
     std::vector<std::unique_ptr<StandaloneEvaluator>> elements;
     bool has_cast_to_seconds = false;
+    bool is_parallel_safe = true;
   };
 
   static constexpr size_t kMaxIndexCount = 256;
@@ -55,6 +64,7 @@ class SessionIndexEvaluator final : public transaction::IndexEvaluator {
     StandaloneExpression bound = bind_table_expression(*parse_expression(text), table, type,
                                                        "index expressions", environment);
     compiled.has_cast_to_seconds |= has_cast_to_seconds(bound.expression);
+    compiled.is_parallel_safe &= is_parallel_safe(bound.expression);
     return std::make_unique<StandaloneEvaluator>(std::move(bound), session_);
   }
 

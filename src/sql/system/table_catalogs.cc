@@ -183,6 +183,7 @@ void add_index_rows(const Catalog&, RowBuilder& rows) {
                     {"indoption", Cell(options, 0)},
                     {"indnullsnotdistinct", !index->are_nulls_distinct},
                     {"indisvalid", index->is_valid},
+                    {"indisready", !index->is_loading()},
                     {"indexprs", make_nullable(!expressions.empty(),
                                                fmt::to_string(fmt::join(expressions, ", ")))},
                     {"indpred", make_nullable(!index->predicate.empty(), index->predicate)}});

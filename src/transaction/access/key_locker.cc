@@ -42,10 +42,15 @@ std::optional<LockedKey> KeyLocker::try_lock_key(std::string_view key, bool shou
     }
     return locked;
   }
-  // Storage that this transaction created is empty in the store and invisible to others.
+  // Storage that this transaction created is invisible to others, and empty unless it was loaded.
   const Oid table_oid = find_table_oid(*visibility_.get_committed_catalog(), key);
   if (table_oid == kInvalidOid) {
-    return LockedKey{write_state.copy_bytes(key)};
+    LockedKey locked{write_state.copy_bytes(key)};
+    if (context_.is_storage_loaded(get_storage_id(key)) &&
+        context_.get_database().read_newest_value(key, write_state.get_value_buffer())) {
+      locked.value = write_state.copy_bytes(write_state.get_value_buffer());
+    }
+    return locked;
   }
   auto lock = is_insert ? write_state.try_append_lock(key) : std::nullopt;
   if (!lock) {

@@ -17,7 +17,7 @@ bool OutdatedKeyResolver::may_have_outdated_keys(const catalog::Table& table,
 void OutdatedKeyResolver::remove_outdated_entry(const catalog::Table& table,
                                                 const catalog::Index& index, std::string_view key,
                                                 std::string_view written_row_key) {
-  if (!may_have_outdated_keys(table, index)) {
+  if (index.build_state != catalog::BuildState::kMerging && !may_have_outdated_keys(table, index)) {
     return;
   }
   const LockedKey locked = keys_.lock_key(key);

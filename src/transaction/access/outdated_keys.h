@@ -6,7 +6,8 @@
 namespace walshift::transaction {
 
 // Keeps a unique index correct although its entries can differ from its rows' keys: release 0.1.0
-// computed other keys for some expressions, and a blocked migration skips rows. Has no state.
+// computed other keys for some expressions, a blocked migration skips rows, and a concurrent build
+// loads the entries of an older snapshot. Has no state.
 class OutdatedKeyResolver {
  public:
   OutdatedKeyResolver(TransactionContext& context, Visibility& visibility, RowReader& reader,

@@ -148,7 +148,7 @@ std::optional<LockedKey> RowLocker::lock_conflicting_key(const catalog::Table& t
   context_.check_writable("INSERT");
   context_.get_write_state().spill_if_due();
   const auto key = make_unique_key(table, index, values, context_.get_options().index_evaluator);
-  if (!key) {
+  if (!key || index.is_loading()) {
     return std::nullopt;
   }
   OutdatedKeyResolver resolver(context_, visibility_, reader_, keys_);

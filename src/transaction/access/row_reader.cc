@@ -256,9 +256,11 @@ std::unique_ptr<Scan> RowReader::open_latest_scan(const catalog::Table& table,
 }
 
 std::unique_ptr<Scan> RowReader::open_snapshot_scan(const catalog::Table& table,
-                                                    SnapshotPtr snapshot) const {
+                                                    SnapshotPtr snapshot,
+                                                    const ScanRange& range) const {
   const StatementView view{std::move(snapshot)};
-  return create_scan(ReadSource{context_.get_database(), view, /*write_state=*/nullptr}, table, {});
+  return create_scan(ReadSource{context_.get_database(), view, /*write_state=*/nullptr}, table,
+                     range);
 }
 
 bool RowReader::has_latest_key(const catalog::Table& table, const catalog::Index& index,

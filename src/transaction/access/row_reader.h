@@ -22,7 +22,8 @@ class RowReader {
                       const RowValues& values);
 
   // Reads the rows of `snapshot`, without the transaction's own writes.
-  std::unique_ptr<Scan> open_snapshot_scan(const catalog::Table& table, SnapshotPtr snapshot) const;
+  std::unique_ptr<Scan> open_snapshot_scan(const catalog::Table& table, SnapshotPtr snapshot,
+                                           const ScanRange& range = {}) const;
 
  private:
   TransactionContext& context_;

@@ -40,9 +40,24 @@ bool RowWriter::add_index_entry(const IndexEntry& entry) {
   return true;
 }
 
+// Returns false, and does nothing, unless `index` is loading. The row's lock covers the log's key.
+bool RowWriter::try_log_entry(const catalog::Index& index, const IndexEntry& entry) {
+  if (index.is_loading() && !entry.key.empty()) [[unlikely]] {
+    const IndexEntry logged = make_log_entry(index, entry);
+    WriteState& write_state = context_.get_write_state();
+    write_state.get_write_set().add_write({.type = EntryType::kPut,
+                                           .key = write_state.copy_bytes(logged.key),
+                                           .value = write_state.copy_bytes(logged.value)});
+  }
+  return index.is_loading();
+}
+
 // Like add_index_entry, for a key that the row at `row_key` has just received.
 bool RowWriter::add_new_index_key(const catalog::Table& table, const catalog::Index& index,
                                   const IndexEntry& entry, std::string_view row_key) {
+  if (try_log_entry(index, entry)) {
+    return true;
+  }
   if (!entry.is_unique()) {
     return add_index_entry(entry);
   }
@@ -51,8 +66,8 @@ bool RowWriter::add_new_index_key(const catalog::Table& table, const catalog::In
          !outdated_keys_.find_missing_entry_value(table, index, entry.key, row_key);
 }
 
-void RowWriter::remove_index_entry(const IndexEntry& entry) {
-  if (entry.key.empty()) {
+void RowWriter::remove_index_entry(const catalog::Index& index, const IndexEntry& entry) {
+  if (entry.key.empty() || try_log_entry(index, entry)) {
     return;
   }
   const LockedKey locked = entry.is_unique()
@@ -243,9 +258,9 @@ void RowWriter::update_index_entry(const catalog::Table& table, const catalog::I
     keys_.lock_key(row.key, RowLockMode::kUpdate);
   }
   if (old_entry) {
-    remove_index_entry(*old_entry);
+    remove_index_entry(index, *old_entry);
   }
-  const bool keeps_key = old_entry && old_entry->key == new_entry->key;
+  const bool keeps_key = old_entry && old_entry->key == new_entry->key && !index.is_loading();
   if (keeps_key && new_entry->is_unique()) {
     outdated_keys_.remove_outdated_entry(table, index, new_entry->key, new_key);
   }
@@ -263,7 +278,7 @@ void RowWriter::delete_row(const catalog::Table& table, const LockedRow& row) {
       {EntryType::kDelete, table.oid, old.key, std::nullopt, old.value});
   for (const catalog::Index& index : table.indexes) {
     if (const auto entry = find_index_entry(table, index, row)) {
-      remove_index_entry(*entry);
+      remove_index_entry(index, *entry);
     }
   }
 }

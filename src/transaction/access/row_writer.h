@@ -34,6 +34,9 @@ class RowWriter {
                const catalog::Table* old_table, const TableRow* old_row);
   // Returns false for a duplicate.
   bool add_index_entry(const IndexEntry& entry);
+  bool add_new_index_key(const catalog::Table& table, const catalog::Index& index,
+                         const IndexEntry& entry, std::string_view row_key);
+  void remove_index_entry(const catalog::Index& index, const IndexEntry& entry);
   // Writes one update for each reservation of the row `stored`, and returns the resulting version.
   // The lock must exclude other writers. Never spills.
   LockedKey write_reservations(const catalog::Table& table, LockedKey stored);
@@ -46,9 +49,7 @@ class RowWriter {
   void update_index_entry(const catalog::Table& table, const catalog::Index& index,
                           const LockedRow& row, std::string_view new_key,
                           const RowValues& new_values);
-  bool add_new_index_key(const catalog::Table& table, const catalog::Index& index,
-                         const IndexEntry& entry, std::string_view row_key);
-  void remove_index_entry(const IndexEntry& entry);
+  bool try_log_entry(const catalog::Index& index, const IndexEntry& entry);
   std::optional<IndexEntry> find_index_entry(const catalog::Table& table,
                                              const catalog::Index& index, const LockedRow& row);
 

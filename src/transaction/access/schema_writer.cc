@@ -1,5 +1,6 @@
 #include "transaction/access/schema_writer.h"
 
+#include "transaction/bulk/index_loader.h"
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
@@ -51,14 +52,22 @@ void SchemaWriter::check_table_unchanged(const catalog::Table& table) {
   }
 }
 
-void SchemaWriter::build_index(const catalog::Table& table, const catalog::Index& index) {
+void SchemaWriter::build_index(const catalog::Table& table, const catalog::Index& index,
+                               BuildProgress& progress) {
   prepare_change("CREATE INDEX");
   // Later statements read the new index together with the snapshot's rows.
   if (visibility_.is_snapshot_fixed()) {
     check_table_unchanged(table);
+  } else if (IndexLoader::is_worthwhile(context_, table)) {
+    visibility_.wait_for_dependencies();
+    IndexLoader(context_, visibility_, reader_, table, index,
+                context_.get_database().get_snapshot(), progress)
+        .load_index();
+    return visibility_.begin_statement();
   }
+  progress.begin_phase(BuildPhase::kScanning);
   const auto scan = reader_.open_latest_scan(table);
-  for (TableRow row; scan->read_row(row);) {
+  for (TableRow row; scan->read_row(row); ++progress.done_count) {
     context_.get_write_state().spill_if_due();
     const IndexEntry entry =
         make_index_entry(table, index, row.values, row.key, context_.get_options().index_evaluator);
@@ -70,24 +79,85 @@ void SchemaWriter::build_index(const catalog::Table& table, const catalog::Index
   }
 }
 
+void SchemaWriter::load_index(const catalog::Table& table, const catalog::Index& index,
+                              BuildProgress& progress) {
+  IndexLoader(context_, visibility_, reader_, table, index, visibility_.prepare_read().snapshot,
+              progress)
+      .load_index();
+}
+
+void SchemaWriter::begin_build_step() {
+  // Before it locks rows. The steps of a build run one at a time, so they need no ticket.
+  context_.get_primary_state().admit_write(kMaxChunkSize, kMaxChunkEntryCount);
+  context_.get_write_state().begin_backfill();
+}
+
+// These return nullopt if the step must end. It has handled `row_count` rows. Only the first row
+// waits, so that no writer waits behind this transaction for another one.
+std::optional<LockedKey> SchemaWriter::try_lock_step_row(std::string_view key, size_t row_count) {
+  const bool is_full =
+      row_count == kMaxChunkEntryCount ||
+      context_.get_write_state().get_write_set().get_memory_size() >= 4 * kMaxChunkSize;
+  return is_full ? std::nullopt : keys_.try_lock_key(key, row_count == 0, RowLockMode::kShare);
+}
+
+std::optional<LockedKey> SchemaWriter::try_lock_step_entry(const IndexEntry& entry,
+                                                           const LockedKey& row, size_t row_count) {
+  auto locked = keys_.try_lock_key(entry.key, /*should_wait=*/false);
+  if (!locked && row_count == 0) {
+    keys_.release_lock(row.new_lock);
+    keys_.release_lock(keys_.lock_key(entry.key).new_lock);
+  }
+  return locked;
+}
+
+std::optional<std::string> SchemaWriter::merge_change_log(const catalog::Table& table,
+                                                          const catalog::Index& index,
+                                                          const std::string& first_key,
+                                                          BuildProgress& progress) {
+  begin_build_step();
+  IndexEvaluator* evaluator = context_.get_options().index_evaluator;
+  WriteState& write_state = context_.get_write_state();
+  storage::KeyRange range = storage::make_prefix_range(make_storage_prefix(index.log_storage_id));
+  range.begin = std::max(range.begin, first_key);
+  const SnapshotPtr snapshot = visibility_.prepare_read().snapshot;
+  size_t row_count = 0;
+  for (const auto log = create_iterator(context_.get_database().get_store(), *snapshot, range);
+       log->is_valid(); log->advance(), ++row_count, ++progress.done_count) {
+    runtime::yield_if_due();
+    const IndexEntry entry = decode_log_entry(index, log->get_key(), log->get_value().bytes);
+    const std::string row_key = get_indexed_row_key(table, index, entry.key, entry.value);
+    const auto row = try_lock_step_row(row_key, row_count);
+    const auto stored = row && entry.is_unique() ? try_lock_step_entry(entry, *row, row_count)
+                                                 : std::optional(LockedKey());
+    if (!row || !stored) {
+      return std::string(log->get_key());
+    }
+    const RowValues values = row->value ? keys_.decode_locked_row(table, *row).values : RowValues();
+    if (!row->value || make_index_entry(table, index, values, row_key, evaluator) != entry) {
+      writer_.remove_index_entry(index, entry);
+    } else if (stored->value != entry.value &&
+               !writer_.add_new_index_key(table, index, entry, row_key)) {
+      throw_unique_violation(*visibility_.get_catalog(), evaluator, table, index, values,
+                             /*is_index_build=*/true);
+    }
+    write_state.get_write_set().add_write({.type = EntryType::kErase,
+                                           .key = write_state.copy_bytes(log->get_key()),
+                                           .old_value = write_state.copy_bytes(entry.value)});
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& table,
                                                         const catalog::Index& index,
                                                         const std::string& first_key,
                                                         bool skips_conflicts) {
-  // Before it locks rows. Its steps run one at a time, so they need no ticket.
-  context_.get_primary_state().admit_write(kMaxChunkSize, kMaxChunkEntryCount);
-  context_.get_write_state().begin_backfill();
+  begin_build_step();
   IndexEvaluator* evaluator = context_.get_options().index_evaluator;
   const auto scan = reader_.open_latest_scan(table, {.first_key = first_key});
   size_t row_count = 0;
   for (TableRow row; scan->read_row(row); ++row_count) {
-    // Only the first row waits, so that no writer waits behind this transaction for another one.
-    const bool should_wait = row_count == 0;
-    const bool is_full =
-        row_count == kMaxChunkEntryCount ||
-        context_.get_write_state().get_write_set().get_memory_size() >= 4 * kMaxChunkSize;
-    const auto locked =
-        is_full ? std::nullopt : keys_.try_lock_key(row.key, should_wait, RowLockMode::kShare);
+    const auto locked = try_lock_step_row(row.key, row_count);
     if (!locked) {
       return row.key;
     }
@@ -100,12 +170,8 @@ std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& ta
                               .value_or(IndexEntry())
                         : make_index_entry(table, index, row.values, row.key, evaluator);
     if (entry.is_unique()) {
-      const auto locked_entry = keys_.try_lock_key(entry.key, /*should_wait=*/false);
+      const auto locked_entry = try_lock_step_entry(entry, *locked, row_count);
       if (!locked_entry) {
-        if (should_wait) {
-          keys_.release_lock(locked->new_lock);
-          keys_.release_lock(keys_.lock_key(entry.key).new_lock);
-        }
         return row.key;
       }
       if (locked_entry->value == entry.value) {

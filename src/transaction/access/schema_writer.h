@@ -7,6 +7,8 @@
 
 namespace walshift::transaction {
 
+struct BuildProgress;
+
 // Catalog changes, index builds and table rewrites. A reservation belongs to the definition under
 // which it was granted, so each change first writes the transaction's reserved rows.
 class SchemaWriter {
@@ -29,7 +31,19 @@ class SchemaWriter {
   void change_catalog(std::span<const catalog::Change> changes);
 
   // Fills the new secondary `index` from `table`, locked in kShare mode or higher. Throws 23505.
-  void build_index(const catalog::Table& table, const catalog::Index& index);
+  void build_index(const catalog::Table& table, const catalog::Index& index,
+                   BuildProgress& progress);
+
+  // Fills `index`, which is loading, from the statement's snapshot. See IndexLoader::load_index.
+  void load_index(const catalog::Table& table, const catalog::Index& index,
+                  BuildProgress& progress);
+
+  // Locks the rows of some entries of the change log of `index`, from `first_key` on, makes the
+  // index agree with those rows, and erases the entries from the log. Returns like backfill_index.
+  std::optional<std::string> merge_change_log(const catalog::Table& table,
+                                              const catalog::Index& index,
+                                              const std::string& first_key,
+                                              BuildProgress& progress);
 
   // Locks some rows of `table`, from the key `first_key` on, and adds them to the invalid `index`.
   // Returns the key at which to continue, or nullopt after the last row. Throws 23505, unless
@@ -52,6 +66,10 @@ class SchemaWriter {
 
  private:
   void prepare_change(std::string_view command);
+  void begin_build_step();
+  std::optional<LockedKey> try_lock_step_row(std::string_view key, size_t row_count);
+  std::optional<LockedKey> try_lock_step_entry(const IndexEntry& entry, const LockedKey& row,
+                                               size_t row_count);
   void check_table_unchanged(const catalog::Table& table);
 
   TransactionContext& context_;

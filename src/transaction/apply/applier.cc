@@ -44,6 +44,9 @@ Applier::Applier(storage::Store& store, catalog::History& history)
 void Applier::apply_record(const wal::Record& record) {
   const Lsn lsn = record.end_lsn;
   if (lsn <= stored_lsn_) {
+    if (record.type == wal::RecordType::kLoad) {
+      loads_.redo_record(record.payload, lsn);
+    }
     return;
   }
   xids_.track_record(record);
@@ -54,6 +57,8 @@ void Applier::apply_record(const wal::Record& record) {
       return apply_entries(record);
     case wal::RecordType::kStatistics:
       return statistics_.apply_record(record.payload, lsn, *catalog_, batch_);
+    case wal::RecordType::kLoad:
+      return loads_.apply_record(record.payload, *catalog_, lsn);
     case wal::RecordType::kChunk: {
       const auto [begin_lsn, entries] = wal::split_chunked_payload(record.payload);
       return stager_.add_chunk(begin_lsn, entries, *catalog_, lsn);
@@ -65,6 +70,7 @@ void Applier::apply_record(const wal::Record& record) {
     case wal::RecordType::kAbort:
       return stager_.abort_transaction(wal::split_chunked_payload(record.payload).begin_lsn, lsn);
     case wal::RecordType::kTermStart:
+      loads_.discard_open_loads(*catalog_, lsn);
       return stager_.abort_open_transactions(lsn);
     default:
       return;
@@ -110,8 +116,9 @@ void Applier::commit_catalog_changes(std::string_view encoded_changes, Lsn lsn) 
 
 void Applier::apply_catalog_changes(std::span<const catalog::Change> changes, Lsn lsn) {
   catalog::CatalogPtr successor = catalog_->apply_changes(changes);
-  for (const catalog::StorageId storage_id :
-       catalog_->list_dropped_storage_ids(changes, *successor)) {
+  const auto dropped_ids = catalog_->list_dropped_storage_ids(changes, *successor);
+  loads_.end_used_loads(*successor, dropped_ids, lsn);
+  for (const catalog::StorageId storage_id : dropped_ids) {
     statistics_.drop_storage(storage_id, lsn, batch_);
     values_.retire_storage(storage_id, lsn);
   }

@@ -5,6 +5,7 @@
 
 #include "catalog/history.h"
 #include "transaction/apply/chunk_stager.h"
+#include "transaction/apply/load_tracker.h"
 #include "transaction/apply/statistics_registry.h"
 #include "transaction/apply/xid_tracker.h"
 #include "wal/record.h"
@@ -56,6 +57,7 @@ class Applier {
   storage::Batch batch_;
   ValueReclaimer values_;
   ChunkStager stager_;
+  LoadTracker loads_{store_, batch_};
   XidTracker xids_{store_};
   std::vector<Lsn> catalog_change_lsns_;  // Of the stored SystemKey::kCatalogChanges, ascending.
   std::atomic<Lsn> discard_lsn_ = kInvalidLsn;

@@ -2,6 +2,7 @@
 
 #include "runtime/event_loop.h"
 #include "tests/unit/transaction/database_fixture.h"
+#include "transaction/bulk/build_registry.h"
 #include "transaction/primary_state.h"
 
 namespace walshift::transaction {
@@ -348,7 +349,8 @@ TEST_F(ConcurrencyTest, IndexBuildIncludesAnAppendedCommit) {
   const catalog::Index index{107, "items_amount_key", 108, {3}, true};
   auto build = start_task([&] {
     second->get_object_locker().lock_table(table.oid, LockMode::kShare);
-    second->get_schema_writer().build_index(table, index);
+    BuildProgress progress;
+    second->get_schema_writer().build_index(table, index, progress);
   });
   EXPECT_TRUE(is_blocked(build));
   is_apply_paused = false;

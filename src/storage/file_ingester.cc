@@ -1,0 +1,246 @@
+#include "storage/file_ingester.h"
+
+#include <rocksdb/sst_file_writer.h>
+
+#include <algorithm>
+#include <span>
+
+#include "common/core_count.h"
+#include "runtime/background_job.h"
+#include "storage/rocksdb_adapter.h"
+#include "storage/sorted_block.h"
+
+namespace walshift::storage {
+
+struct FileIngester::Job {
+  std::string prefix;
+  uint64_t number = 0;
+  Blocks input;
+  std::atomic<bool> is_cancelled = false;
+  bool is_finished = false;
+  std::optional<runtime::BackgroundJob> background_job;
+};
+
+FileIngester::SequenceLock::SequenceLock(FileIngester& ingester) : ingester_(ingester) {
+  UniqueLock lock(ingester_.mutex_);
+  ingester_.sequence_release_.wait_until(
+      lock, [this]() REQUIRES(ingester_.mutex_) { return !ingester_.is_sequence_locked_; },
+      kNoDeadline, runtime::Interrupts::kNone);
+  ingester_.is_sequence_locked_ = true;
+}
+
+FileIngester::SequenceLock::~SequenceLock() {
+  const LockGuard lock(ingester_.mutex_);
+  ingester_.is_sequence_locked_ = false;
+  ingester_.sequence_release_.notify_all();
+}
+
+FileIngester::FileIngester(rocksdb::DB& database, const StoreOptions& options,
+                           EntryFilter is_included)
+    : database_(database),
+      directory_(options.directory / "ingest"),
+      wait_for_wal_(options.wait_for_wal),
+      is_included_(std::move(is_included)),
+      file_size_(std::clamp(get_store_memory_limit() / 128, size_t{1} << 20, size_t{16} << 20) /
+                 options.scale_divisor),
+      max_job_count_(std::clamp<size_t>(get_core_count() / 4, 2, 6)) {
+  std::filesystem::remove_all(directory_);
+}
+
+FileIngester::~FileIngester() {
+  UniqueLock lock(mutex_);
+  for (Job& job : jobs_) {
+    job.is_cancelled = true;
+  }
+  wait_for_jobs(lock, [](const Job&) { return true; }, runtime::Interrupts::kNone);
+}
+
+void FileIngester::add_block(const std::string& prefix, Lsn lsn, std::string_view block) {
+  wait_for_job_count(max_job_count_ + 2, runtime::Interrupts::kFatalOnly);
+  remove_finished_jobs();
+  const LockGuard lock(mutex_);
+  Blocks& file = open_files_[prefix];
+  file.blocks.emplace_back(lsn, block);
+  file.memory.force_add_bytes(block.size());
+  open_size_ += block.size();
+  if (open_size_ >= file_size_) {
+    submit_file(
+        std::ranges::max_element(open_files_, {},
+                                 [](const auto& entry) { return entry.second.memory.get_size(); }),
+        1);
+  }
+}
+
+void FileIngester::wait_for_capacity() {
+  wait_for_job_count(max_job_count_, runtime::Interrupts::kAll);
+}
+
+void FileIngester::wait_for_job_count(size_t count, runtime::Interrupts interrupts) {
+  UniqueLock lock(mutex_);
+  job_end_.wait_until(
+      lock, [&]() REQUIRES(mutex_) { return running_count_ < count; }, kNoDeadline, interrupts);
+  if (failure_) {
+    std::rethrow_exception(failure_);
+  }
+}
+
+void FileIngester::submit_load(const std::string& prefix) {
+  const LockGuard lock(mutex_);
+  for (auto file = open_files_.lower_bound(prefix);
+       file != open_files_.end() && file->first.starts_with(prefix);) {
+    submit_file(file++, std::max(max_job_count_, running_count_ + 1) - running_count_);
+  }
+}
+
+void FileIngester::flush_files(const std::string& prefix, runtime::Interrupts interrupts) {
+  submit_load(prefix);
+  UniqueLock lock(mutex_);
+  wait_for_jobs(lock, [&](const Job& job) { return job.prefix.starts_with(prefix); }, interrupts);
+  if (failure_) {
+    std::rethrow_exception(failure_);
+  }
+}
+
+void FileIngester::cancel_loads(const KeyRange& range) {
+  const auto is_in_range = [&](const std::string& prefix) {
+    return prefix >= range.begin && prefix < range.end;
+  };
+  UniqueLock lock(mutex_);
+  std::erase_if(open_files_, [&](const auto& file) REQUIRES(mutex_) {
+    open_size_ -= is_in_range(file.first) ? file.second.memory.get_size() : 0;
+    return is_in_range(file.first);
+  });
+  for (Job& job : jobs_) {
+    job.is_cancelled = job.is_cancelled || is_in_range(job.prefix);
+  }
+  wait_for_jobs(
+      lock, [](const Job& job) { return job.is_cancelled.load(); }, runtime::Interrupts::kNone);
+}
+
+// Ignores the jobs that start later.
+void FileIngester::wait_for_jobs(UniqueLock<Mutex>& lock,
+                                 const std::function<bool(const Job&)>& is_awaited,
+                                 runtime::Interrupts interrupts) {
+  const auto is_pending = [&, last_number = last_job_number_](const Job& job) {
+    return !job.is_finished && job.number <= last_number && is_awaited(job);
+  };
+  job_end_.wait_until(
+      lock, [&]() REQUIRES(mutex_) { return std::ranges::none_of(jobs_, is_pending); }, kNoDeadline,
+      interrupts);
+}
+
+void FileIngester::remove_finished_jobs() {
+  std::list<Job> finished_jobs;  // Its destructor can wait, after the mutex is released.
+  const LockGuard lock(mutex_);
+  for (auto job = jobs_.begin(); job != jobs_.end();) {
+    if (const auto current = job++; current->is_finished) {
+      finished_jobs.splice(finished_jobs.end(), jobs_, current);
+    }
+  }
+}
+
+// Divides the blocks among at most `part_count` files.
+void FileIngester::submit_file(OpenFiles::iterator file, size_t part_count) {
+  constexpr size_t kMinPartBlockCount = 16;
+  auto& [blocks, memory] = file->second;
+  open_size_ -= memory.get_size();
+  const size_t block_count = std::max(kMinPartBlockCount, (blocks.size() - 1) / part_count + 1);
+  for (size_t first_index = 0; first_index < blocks.size(); first_index += block_count) {
+    Job& job = jobs_.emplace_back();
+    job.prefix = file->first;
+    job.number = ++last_job_number_;
+    for (auto& block : std::span(blocks).subspan(
+             first_index, std::min(block_count, blocks.size() - first_index))) {
+      job.input.memory.force_add_bytes(block.second.size());
+      job.input.blocks.push_back(std::move(block));
+    }
+    ++running_count_;
+    job.background_job.emplace([this, &job] { run_job(job); });
+  }
+  open_files_.erase(file);
+}
+
+void FileIngester::run_job(Job& job) {
+  const Path path = directory_ / fmt::format("{}.part", job.number);
+  std::exception_ptr failure;
+  try {
+    while (!job.is_cancelled && !try_load_file(job, path)) {
+      runtime::sleep_for(200ms, runtime::Interrupts::kNone);
+    }
+  } catch (...) {
+    failure = std::current_exception();
+  }
+  std::error_code ignored;
+  std::filesystem::remove(path, ignored);
+  job.input = {};
+  const LockGuard lock(mutex_);
+  if (failure && !failure_ && !job.is_cancelled) {
+    failure_ = failure;
+  }
+  job.is_finished = true;
+  --running_count_;
+  job_end_.notify_all();
+}
+
+// Returns false if the disk is full.
+bool FileIngester::try_load_file(const Job& job, const Path& path) {
+  try {
+    if (write_file(job, path)) {
+      runtime::pause_at_injection_point("store_before_ingestion");
+      wait_for_wal_();
+      ingest_file(path);
+    }
+    return true;
+  } catch (const Error& error) {
+    if (error.get_state() != sql_state::kDiskFull) {
+      throw;
+    }
+    return false;
+  }
+}
+
+// Returns false if there is nothing to ingest.
+bool FileIngester::write_file(const Job& job, const Path& path) const {
+  rocksdb::Options options = database_.GetOptions();
+  options.compression_per_level.clear();  // Otherwise the file gets that of the coldest level.
+  rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, /*column_family=*/nullptr,
+                                /*invalidate_page_cache=*/false);
+  throw_on_failure(options.env->CreateDirIfMissing(directory_), "load");
+  throw_on_failure(writer.Open(path), "load");
+  bool has_entries = false;
+  std::string value;
+  for (const auto& [lsn, block] : job.input.blocks) {
+    if (job.is_cancelled) {
+      return false;
+    }
+    for (SortedBlockReader reader(block); reader.read_entry();) {
+      if (!is_included_(reader.get_key(), lsn)) {
+        encode_versioned_value({lsn, reader.get_value()}, value);
+        throw_on_failure(writer.Put(reader.get_key(), value), "load");
+        has_entries = true;
+      }
+    }
+  }
+  if (has_entries) {
+    throw_on_failure(writer.Finish(), "load");
+  }
+  return has_entries;
+}
+
+// A file needs a sequence number only if the store has keys in its range, as after a crash.
+void FileIngester::ingest_file(const Path& path) {
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.snapshot_consistency = false;
+  options.write_global_seqno = false;
+  options.allow_global_seqno = false;
+  rocksdb::Status status = database_.IngestExternalFile({path}, options);
+  if (status.IsInvalidArgument()) {
+    options.allow_global_seqno = true;
+    const SequenceLock lock(*this);
+    status = database_.IngestExternalFile({path}, options);
+  }
+  check_status(status, "load");
+}
+
+}  // namespace walshift::storage

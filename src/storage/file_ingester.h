@@ -1,0 +1,99 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/memory_budget.h"
+#include "common/mutex.h"
+#include "runtime/wait.h"
+#include "storage/store.h"
+
+namespace walshift::storage {
+
+// Writes sorted entries to table files on the I/O pool, and adds those to the store, which skips
+// the memtable and the compactions (journal/index-builds.md). A load is the entries of one key
+// prefix, which no batch may write meanwhile.
+//
+// Entries appear in no particular order, also in older snapshots. A crash loses any of those since
+// the last flush_files, and adding them again is harmless. Thread-safe, with one writer. After a
+// file has failed, all methods but cancel_loads throw its error.
+class FileIngester {
+ public:
+  // Returns true if the store already has the state of a key after the given LSN.
+  using EntryFilter = std::function<bool(std::string_view, Lsn)>;
+
+  // While one exists, nobody else changes RocksDB's sequence number. Unlike with a mutex, its
+  // holder may wait.
+  class SequenceLock {
+   public:
+    explicit SequenceLock(FileIngester& ingester);
+    SequenceLock(const SequenceLock&) = delete;
+    SequenceLock& operator=(const SequenceLock&) = delete;
+    ~SequenceLock();
+
+   private:
+    FileIngester& ingester_;
+  };
+
+  // Removes the files that a crash has left. `database` must outlive the object.
+  FileIngester(rocksdb::DB& database, const StoreOptions& options, EntryFilter is_included);
+  ~FileIngester();
+
+  // For the writer. The keys of the sorted `block` start with `prefix`, and follow those of the
+  // load's earlier blocks. Waits while far too many files are unwritten.
+  void add_block(const std::string& prefix, Lsn lsn, std::string_view block);
+
+  // Waits until add_block would not wait for at least one more file. Throws on an interrupt.
+  void wait_for_capacity();
+
+  // Starts to write the blocks of one load, with all idle threads.
+  void submit_load(const std::string& prefix);
+
+  // Waits until the earlier blocks of the loads that start with `prefix` are durably in the store.
+  void flush_files(const std::string& prefix = {},
+                   runtime::Interrupts interrupts = runtime::Interrupts::kFatalOnly);
+
+  // For the writer. When it returns, no earlier block of `range` will be added to the store.
+  void cancel_loads(const KeyRange& range);
+
+ private:
+  struct Blocks {
+    std::vector<std::pair<Lsn, std::string>> blocks;
+    MemoryReservation memory;
+  };
+  using OpenFiles = std::map<std::string, Blocks>;  // By prefix.
+  struct Job;
+
+  void submit_file(OpenFiles::iterator file, size_t part_count) REQUIRES(mutex_);
+  void wait_for_jobs(UniqueLock<Mutex>& lock, const std::function<bool(const Job&)>& is_awaited,
+                     runtime::Interrupts interrupts) REQUIRES(mutex_);
+  void wait_for_job_count(size_t count, runtime::Interrupts interrupts);
+  void remove_finished_jobs();
+  void run_job(Job& job);
+  bool try_load_file(const Job& job, const Path& path);
+  bool write_file(const Job& job, const Path& path) const;
+  void ingest_file(const Path& path);
+
+  rocksdb::DB& database_;
+  const Path directory_;
+  const std::function<void()> wait_for_wal_;
+  const EntryFilter is_included_;
+  const size_t file_size_;  // Of the blocks.
+  const size_t max_job_count_;
+
+  Mutex mutex_;
+  runtime::WaitQueue job_end_ GUARDED_BY(mutex_);
+  OpenFiles open_files_ GUARDED_BY(mutex_);
+  size_t open_size_ GUARDED_BY(mutex_) = 0;
+  std::list<Job> jobs_ GUARDED_BY(mutex_);
+  size_t running_count_ GUARDED_BY(mutex_) = 0;
+  uint64_t last_job_number_ GUARDED_BY(mutex_) = 0;
+  std::exception_ptr failure_ GUARDED_BY(mutex_);
+  bool is_sequence_locked_ GUARDED_BY(mutex_) = false;
+  runtime::WaitQueue sequence_release_ GUARDED_BY(mutex_);
+};
+
+}  // namespace walshift::storage
