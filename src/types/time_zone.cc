@@ -214,6 +214,12 @@ std::string_view TimeZone::get_abbreviation(WallTime time) const {
   return zone_.At(kEpochTime + absl::Microseconds(time)).zone_abbr;
 }
 
+bool TimeZone::is_utc() const {
+  absl::TimeZone::CivilTransition transition;
+  return zone_.At(kEpochTime).offset == 0 &&
+         !zone_.NextTransition(absl::InfinitePast(), &transition);
+}
+
 WallTime TimeZone::convert_to_utc(int64_t local_time) const {
   if (!is_finite_timestamp(local_time)) {
     return local_time;

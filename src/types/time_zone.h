@@ -45,6 +45,9 @@ class TimeZone {
   // Returns "cst" for the POSIX zone "CST-8", and nothing for a zone of the database.
   std::string_view get_posix_abbreviation() const { return posix_abbreviation_.data(); }
 
+  // Returns true if the offset is zero at all times.
+  bool is_utc() const;
+
   // Convert between timestamptz and timestamp. Infinite values are returned unchanged.
   int64_t convert_to_local(WallTime time) const;
   WallTime convert_to_utc(int64_t local_time) const;

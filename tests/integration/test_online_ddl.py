@@ -123,3 +123,56 @@ def test_constraint_from_an_index_or_check_is_that_of_postgres(node, postgres, s
                 " WHERE conrelid = 'orders'::regclass AND contype IN ('p', 'u') ORDER BY 1"]]
 
     assert list_outcomes(node) == list_outcomes(postgres)
+
+
+@pytest.mark.parametrize("old_type, value, new_type, zone", [
+    ("numeric(6, 2)", "1234.50", "numeric(12, 2)", "UTC"),
+    ("numeric(6, 2)", "1234.50", "numeric(12, 2) USING value::numeric(12, 2)", "UTC"),
+    ("numeric(6, 2)", "1234.55", "numeric(12, 2) USING value::numeric(12, 1)", "UTC"),
+    ("numeric(6, 2)", "1234.50", "numeric(12, 3)", "UTC"),
+    ("numeric(6, 2)", "12.50", "numeric(5, 2)", "UTC"),
+    ("numeric", "1.005", "numeric(12, 2)", "UTC"),
+    ("varchar(5)", "'abc'", "varchar(9) USING value", "UTC"),
+    ("varchar", "'abc'", "varchar(6)", "UTC"),
+    ("time(2)", "'01:02:03.45'", "time(3)", "UTC"),
+    *(("timestamp", "'2020-01-02 03:04:05.678901'", "timestamptz", zone)
+      for zone in ("UTC", "Etc/GMT", "0", "Europe/London", "Atlantic/Reykjavik", "UTC+3")),
+    ("timestamp", "'2020-01-02 03:04:05.678901'", "timestamptz(3)", "UTC"),
+    ("timestamptz", "'infinity'", "timestamp", "UTC"),
+    ("timestamp", "'2020-01-02 03:04:05.678901'", "timestamp(6)", "Asia/Tokyo"),
+])
+def test_type_change_rewrites_only_where_postgres_does(shared_node, postgres, old_type, value,
+                                                       new_type, zone):
+    def change_type(server):
+        with server.connect() as connection:
+            connection.execute(
+                f"SET timezone = '{zone}'; DROP TABLE IF EXISTS typed;"
+                f"CREATE TABLE typed (id int PRIMARY KEY, value {old_type} UNIQUE);"
+                "CREATE INDEX ON typed (id) WHERE value IS NOT NULL;"
+                f"INSERT INTO typed VALUES (1, {value}), (2, NULL)")
+            get_storage = "SELECT relfilenode FROM pg_class WHERE relname = 'typed'"
+            storage = connection.execute(get_storage).fetchall()
+            connection.execute(f"ALTER TABLE typed ALTER value TYPE {new_type}")
+            return [connection.execute(get_storage).fetchall() == storage,
+                    capture_sql_state(connection, "INSERT INTO typed SELECT 3, value FROM typed"
+                                                  " WHERE id = 1"),
+                    connection.execute("SELECT id, value::text FROM typed"
+                                       " WHERE value IS NOT NULL ORDER BY id").fetchall()]
+
+    assert change_type(shared_node) == change_type(postgres)
+
+
+def test_widening_under_a_foreign_key_reads_no_row(node):
+    def count_validations(statement):
+        point = "foreign_key_before_validation"
+        node.execute("SELECT injection_points_attach(%s, 'count')", [point])
+        node.execute(statement)
+        return node.fetch_value("SELECT injection_points_hit_count(%s)", [point])
+
+    node.execute("ALTER TABLE orders VALIDATE CONSTRAINT known")
+    assert count_validations("ALTER TABLE buyers ALTER id TYPE bigint;"
+                             "ALTER TABLE orders ALTER buyer_id TYPE bigint") == 0
+    assert count_validations("ALTER TABLE orders ALTER buyer_id TYPE bigint USING 3") == 1
+    node.execute("INSERT INTO buyers VALUES (5e9); UPDATE orders SET buyer_id = 5e9 WHERE id = 1")
+    assert capture_sql_state(node, "DELETE FROM buyers WHERE id = 5e9") == "23503"
+    assert capture_sql_state(node, "UPDATE orders SET buyer_id = 6e9") == "23503"

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "runtime/task.h"
 #include "sql/executor/foreign_keys.h"
 #include "types/cast.h"
 
@@ -132,14 +133,15 @@ std::string execute_set_constraints(const Node& statement, Context& context) {
   return "SET CONSTRAINTS";
 }
 
-void validate_key(const Table& child, const ForeignKey& key, Context& context) {
+void validate_key(const Table& child, const ForeignKey& key, Context& context, bool checks_rows) {
   context.lock_relation(key.parent_oid, LockMode::kShareRowExclusive);
   const Table& parent = *context.get_catalog().find_table(key.parent_oid);
   for (size_t i = 0; i < key.columns.size(); ++i) {
     check_key_types(key, child.get_column(key.columns[i]).type.oid,
                     parent.get_column(key.parent_columns[i]).type.oid);
   }
-  if (key.is_validated) {
+  if (key.is_validated && checks_rows) {
+    runtime::pause_at_injection_point("foreign_key_before_validation");
     validate_foreign_key(child, key, context.get_session());
   }
 }
@@ -194,10 +196,10 @@ void add_foreign_key(Oid table_oid, const ForeignKeyDefinition& definition, Cont
 }
 
 void revalidate_foreign_keys(const Table& table, catalog::AttributeNumber column,
-                             Context& context) {
+                             bool has_new_values, Context& context) {
   for (const ForeignKey& key : table.foreign_keys) {
     if (absl::c_linear_search(key.columns, column)) {
-      validate_key(table, key, context);
+      validate_key(table, key, context, has_new_values);
     }
   }
   for (const catalog::Index* index : table.list_indexes()) {
@@ -207,7 +209,7 @@ void revalidate_foreign_keys(const Table& table, catalog::AttributeNumber column
     for (const Table* child : open_child_tables(table, index->oid, context)) {
       for (const ForeignKey& key : child->foreign_keys) {
         if (key.parent_index_oid == index->oid) {
-          validate_key(*child, key, context);
+          validate_key(*child, key, context, has_new_values);
         }
       }
     }

@@ -17,14 +17,17 @@ struct ForeignKeyDefinition {
 // Adds a key to a stored table, and checks the table's rows unless the key is NOT VALID.
 void add_foreign_key(Oid table_oid, const ForeignKeyDefinition& definition, Context& context);
 
-// Locks the parent against writers, and checks the key's types and, unless it is NOT VALID, rows.
-void validate_key(const catalog::Table& child, const catalog::ForeignKey& key, Context& context);
+// Locks the parent against writers, and checks the key's types and, unless it is NOT VALID or
+// `checks_rows` is false, its rows.
+void validate_key(const catalog::Table& child, const catalog::ForeignKey& key, Context& context,
+                  bool checks_rows = true);
 
 std::string execute_set_constraints(const Node& statement, Context& context);
 
-// Checks the keys from and to a column again, after its type or values have changed.
+// Checks the keys from and to a column again after a change of its type. Reads the rows only if
+// `has_new_values`.
 void revalidate_foreign_keys(const catalog::Table& table, catalog::AttributeNumber column,
-                             Context& context);
+                             bool has_new_values, Context& context);
 
 // Locks and returns the tables that reference one index of `parent`, or with kInvalidOid, any.
 std::vector<const catalog::Table*> open_child_tables(const catalog::Table& parent, Oid index_oid,

@@ -14,6 +14,7 @@
 #include "sql/parser/parser.h"
 #include "types/cast.h"
 #include "types/identifier.h"
+#include "types/typmod.h"
 
 namespace walshift::sql::ddl {
 namespace {
@@ -53,14 +54,46 @@ types::Collation resolve_column_collation(const Node& definition, Oid type, Cont
                            context.make_bind_environment());
 }
 
-// True if the stored rows and keys of a column of type `source` are also valid for `target`.
-bool keeps_stored_values(types::Type source, types::Type target) {
-  if (source.oid == types::kVarchar && target.oid == types::kVarchar &&
-      source.typmod != types::kNoTypmod && target.typmod >= source.typmod) {
-    return true;
+// True if the typmod of `target` changes no value that fits that of `source`.
+bool has_wider_typmod(types::Type source, types::Type target) {
+  if (target.typmod == types::kNoTypmod || source.typmod == types::kNoTypmod) {
+    constexpr int32_t kMaxTimePrecision = 6;
+    return target.typmod == types::kNoTypmod ||
+           (target.typmod == kMaxTimePrecision && target.oid != types::kVarchar &&
+            target.oid != types::kNumeric);
   }
-  return types::is_identity_cast(source, target) &&
-         types::have_same_encoding(source.oid, target.oid);
+  return target.oid != types::kNumeric
+             ? target.typmod >= source.typmod
+             : types::get_numeric_scale(target.typmod) == types::get_numeric_scale(source.typmod) &&
+                   types::get_numeric_precision(target.typmod) >=
+                       types::get_numeric_precision(source.typmod);
+}
+
+// True if the stored rows and keys of a column of type `source` are also valid for `target`.
+bool keeps_stored_values(types::Type source, types::Type target, const types::TimeZone& zone) {
+  const auto is_timestamp = [](Oid type) {
+    return type == types::kTimestamp || type == types::kTimestamptz;
+  };
+  const bool differs_in_typmod =
+      source.oid == target.oid
+          ? source.oid == types::kVarchar || source.oid == types::kNumeric ||
+                source.oid == types::kTime || is_timestamp(source.oid)
+          : is_timestamp(source.oid) && is_timestamp(target.oid) && zone.is_utc();
+  return differs_in_typmod ? has_wider_typmod(source, target)
+                           : types::is_identity_cast(source, target) &&
+                                 types::have_same_encoding(source.oid, target.oid);
+}
+
+// True if `expression`, which may be absent, only casts the column `name` to its new `type`, as in
+// the migrations that frameworks generate.
+bool is_plain_conversion(const Node& expression, const std::string& name, types::Type type,
+                         Context& context) {
+  if (expression.has_type("TypeCast")) {
+    return resolve_type_name(expression["typeName"], context.make_bind_environment()) == type &&
+           is_plain_conversion(expression["arg"], name, type, context);
+  }
+  return !expression || (expression.has_type("ColumnRef") && expression["fields"].size() == 1 &&
+                         derive_column_name(expression) == name);
 }
 
 // True if the column list or the row filter that `publication` has for the table names the column.
@@ -415,10 +448,12 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
                 "{}column \"{}\" cannot be cast automatically to type {}",
                 using_expression ? "default for " : "", name, types::format_type(type.oid));
   }
-  if (using_expression || !keeps_stored_values(column.type, type)) {
+  const types::TimeZone& zone = context_.get_session().get_format_options().time_zone;
+  if (!keeps_stored_values(column.type, type, zone) ||
+      !is_plain_conversion(using_expression, name, type, context_)) {
     const auto old_value = parse_expression(types::quote_identifier(name));
     BindEnvironment environment = context_.make_bind_environment();
-    environment.time_zone = context_.get_session().get_format_options().time_zone;
+    environment.time_zone = zone;
     conversions_.push_back(
         {column.number,
          bind_table_expression(using_expression ? using_expression : *old_value, *original_, type,
@@ -434,6 +469,8 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
                     : types::quote_identifier(types::get_type_info(column.type.oid).name));
   }
   make_casts_explicit(column.number);
+  // Otherwise expressions over the column give the same results, unless its rows are rewritten.
+  const bool changes_operators = column.type.oid != type.oid;
   column.type = type;
   column.collation = resolve_column_collation(definition, type.oid, context_);
   if (!column.default_expression.empty()) {
@@ -448,13 +485,15 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   for (catalog::Index& index : table_.indexes) {
     if (absl::c_linear_search(index.expression_columns, column.number)) {
       bind_index_expressions(index);
-      needs_rewrite_ = true;
+      if (changes_operators) {
+        index.reset_storage(context_.allocate_oid());
+      }
     }
   }
   for (const catalog::CheckConstraint& check : table_.checks) {
     if (absl::c_linear_search(check.columns, column.number)) {
       reject_oidvector(type.oid, "a check constraint");
-      needs_validation_ = true;
+      needs_validation_ |= changes_operators;
     }
   }
 }

@@ -27,7 +27,7 @@ void TableEditor::apply_edits() {
       const bool is_converted =
           std::ranges::find(conversions_, column.number, &Conversion::column) != conversions_.end();
       if (is_converted || column.type != table_.get_column(column.number).type) {
-        revalidate_foreign_keys(table_, column.number, context_);
+        revalidate_foreign_keys(table_, column.number, is_converted, context_);
       }
     }
     for (const catalog::ForeignKey& key : table_.foreign_keys) {
@@ -96,7 +96,9 @@ void TableEditor::store_table() {
     validate_rows();
   }
   for (const catalog::Index& index : table_.indexes) {
-    if (index.is_valid && original_->find_index(index.oid) == nullptr) {
+    // A concurrent build fills a new invalid index, but takes new storage for a complete one.
+    if (const catalog::Index* old_index = original_->find_index(index.oid);
+        old_index == nullptr ? index.is_valid : old_index->storage_id != index.storage_id) {
       build_index(table_, index, "CREATE INDEX", context_);
     }
   }
