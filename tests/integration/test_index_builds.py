@@ -296,8 +296,9 @@ def test_writers_ignore_outdated_entries_during_the_merge(node):
     "TRUNCATE items; INSERT INTO items SELECT i, i FROM generate_series(1, 3000) i",
     "ALTER TABLE items ALTER code TYPE text USING upper(code)", "REINDEX TABLE items"])
 def test_new_storage_ends_the_load(node, statement):
-    with pause_build(node, "index_build_before_step" if "REINDEX" in statement
-                     else "load_after_block"):
+    # The other statements would stop at the same point of their own loads.
+    with pause_build(node, "load_after_block" if "TRUNCATE" in statement
+                     else "index_build_before_step"):
         node.execute(statement)
     assert list_indexes(node) == [("items_code", True, True)]
     check_index(node)

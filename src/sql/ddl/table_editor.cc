@@ -8,9 +8,18 @@
 #include "sql/executor/foreign_keys.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
+#include "transaction/bulk/table_loader.h"
 #include "types/row_codec.h"
 
 namespace walshift::sql::ddl {
+namespace {
+
+// Rows are stored by primary key.
+std::vector<catalog::AttributeNumber> list_key_columns(const catalog::Table& table) {
+  return table.primary_key.value_or(catalog::Index()).columns;
+}
+
+}  // namespace
 
 TableEditor::TableEditor(Context& context, catalog::Table table)
     : context_(context),
@@ -82,10 +91,6 @@ void TableEditor::store_table() {
   // Makes the rows that were committed during the lock wait visible.
   transaction::Transaction& transaction = context_.get_transaction();
   transaction.begin_statement();
-  // Rows are stored by primary key.
-  const auto list_key_columns = [](const catalog::Table& table) {
-    return table.primary_key.value_or(catalog::Index()).columns;
-  };
   if (needs_rewrite_ || list_key_columns(table_) != list_key_columns(*original_)) {
     rewrite_rows();
     return;
@@ -129,25 +134,32 @@ void TableEditor::rewrite_rows() {
   }
   const auto validate_row = make_row_validator();
   types::Row old_row;
+  const std::function<void(types::Row&)> convert_row = [&](types::Row& row) {
+    old_row = row;
+    row.resize(table_.columns.size());
+    for (const catalog::Column& column : table_.columns) {
+      if (column.is_dropped) {
+        row[column.number - 1] = {};
+      }
+    }
+    for (size_t index = 0; index < conversions_.size(); ++index) {
+      const auto& [number, expression] = conversions_[index];
+      row[number - 1] = evaluators[index].evaluate_row(
+          expression.columns.empty() ? std::span<types::Value>() : old_row);
+    }
+    for (size_t index = conversions_.size(); const Conversion& generation : generations_) {
+      row[generation.column - 1] = evaluators[index++].evaluate_row(row);
+    }
+    validate_row(row);
+  };
+  const std::vector<catalog::AttributeNumber> key_columns = list_key_columns(table_);
+  const bool keeps_row_order =
+      key_columns.empty() || (key_columns == list_key_columns(*original_) &&
+                              std::ranges::none_of(conversions_, [&](const Conversion& conversion) {
+                                return std::ranges::count(key_columns, conversion.column) > 0;
+                              }));
   context_.get_transaction().get_schema_writer().rewrite_table(
-      *original_, table_, [&](types::Row& row) {
-        old_row = row;
-        row.resize(table_.columns.size());
-        for (const catalog::Column& column : table_.columns) {
-          if (column.is_dropped) {
-            row[column.number - 1] = {};
-          }
-        }
-        for (size_t index = 0; index < conversions_.size(); ++index) {
-          const auto& [number, expression] = conversions_[index];
-          row[number - 1] = evaluators[index].evaluate_row(
-              expression.columns.empty() ? std::span<types::Value>() : old_row);
-        }
-        for (size_t index = conversions_.size(); const Conversion& generation : generations_) {
-          row[generation.column - 1] = evaluators[index++].evaluate_row(row);
-        }
-        validate_row(row);
-      });
+      {*original_, table_, convert_row, keeps_row_order});
 }
 
 void TableEditor::validate_rows() {

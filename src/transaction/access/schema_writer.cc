@@ -1,6 +1,7 @@
 #include "transaction/access/schema_writer.h"
 
 #include "transaction/bulk/index_loader.h"
+#include "transaction/bulk/table_loader.h"
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "transaction/keys.h"
@@ -217,9 +218,12 @@ bool SchemaWriter::verify_index(const catalog::Table& table, const catalog::Inde
   return entry_count == 0;
 }
 
-void SchemaWriter::rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,
-                                 const std::function<void(RowValues&)>& convert_row) {
+void SchemaWriter::rewrite_table(const TableRewrite& rewrite) {
   prepare_change("ALTER TABLE");
+  const auto& [old_table, new_table, convert_row, keeps_row_order] = rewrite;
+  if (!visibility_.is_snapshot_fixed() && IndexLoader::is_worthwhile(context_, old_table)) {
+    return TableLoader(context_, visibility_, reader_, rewrite).load_table();
+  }
   const auto scan = reader_.open_latest_scan(old_table);
   RowValues values;
   for (TableRow row; scan->read_row(row);) {

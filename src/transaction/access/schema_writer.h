@@ -8,6 +8,7 @@
 namespace walshift::transaction {
 
 struct BuildProgress;
+struct TableRewrite;
 
 // Catalog changes, index builds and table rewrites. A reservation belongs to the definition under
 // which it was granted, so each change first writes the transaction's reserved rows.
@@ -56,10 +57,9 @@ class SchemaWriter {
   // transaction must not have written `table`.
   bool verify_index(const catalog::Table& table, const catalog::Index& index);
 
-  // Copies each row, changed by `convert_row`, to `new_table`, whose storage ids are all new.
+  // Copies each row, after its conversion, to the new table, whose storage ids are all new.
   // Consumers see no changes. Needs the kAccessExclusive lock. Throws 23505.
-  void rewrite_table(const catalog::Table& old_table, const catalog::Table& new_table,
-                     const std::function<void(RowValues&)>& convert_row);
+  void rewrite_table(const TableRewrite& rewrite);
 
   // Tells consumers of a TRUNCATE. The caller empties the tables, by assigning new storage ids.
   void log_truncation(const Truncation& truncation);

@@ -57,7 +57,7 @@ class Applier {
   storage::Batch batch_;
   ValueReclaimer values_;
   ChunkStager stager_;
-  LoadTracker loads_{store_, batch_};
+  LoadTracker loads_{store_, batch_, statistics_};
   XidTracker xids_{store_};
   std::vector<Lsn> catalog_change_lsns_;  // Of the stored SystemKey::kCatalogChanges, ascending.
   std::atomic<Lsn> discard_lsn_ = kInvalidLsn;

@@ -3,14 +3,16 @@
 #include <algorithm>
 
 #include "storage/file_ingester.h"
+#include "transaction/apply/statistics_registry.h"
 #include "transaction/keys.h"
 
 namespace walshift::transaction {
 
 using catalog::StorageId;
 
-LoadTracker::LoadTracker(const storage::Store& store, storage::Batch& batch)
-    : store_(store), batch_(batch), loads_(read_load_states(store)) {}
+LoadTracker::LoadTracker(const storage::Store& store, storage::Batch& batch,
+                         StatisticsRegistry& statistics)
+    : store_(store), batch_(batch), statistics_(statistics), loads_(read_load_states(store)) {}
 
 void LoadTracker::apply_record(std::string_view payload, const catalog::Catalog& catalog, Lsn lsn) {
   const auto [step, storage_id, block] = decode_load_record(payload);
@@ -26,6 +28,7 @@ void LoadTracker::apply_record(std::string_view payload, const catalog::Catalog&
       store_.get_ingester().flush_files(prefix);
       batch_.report_loaded_range(storage::make_prefix_range(prefix));
       loads_[storage_id].is_complete = true;
+      statistics_.add_changes(storage_id, loads_[storage_id].entry_count);
       break;
     case LoadStep::kDiscard:
       return discard_load(storage_id, catalog, lsn);

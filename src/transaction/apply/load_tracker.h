@@ -8,6 +8,8 @@
 
 namespace walshift::transaction {
 
+class StatisticsRegistry;
+
 // The applier's state of loads (record/load_record.h). A load is stored from its first record until
 // writers may use its storage, or until that is erased. For one thread.
 //
@@ -15,8 +17,8 @@ namespace walshift::transaction {
 // cannot. So redo adds the entries of an incomplete load again.
 class LoadTracker {
  public:
-  // Both arguments must outlive the tracker.
-  LoadTracker(const storage::Store& store, storage::Batch& batch);
+  // The arguments must outlive the tracker.
+  LoadTracker(const storage::Store& store, storage::Batch& batch, StatisticsRegistry& statistics);
 
   // `catalog` is the newest committed one, as in the methods below.
   void apply_record(std::string_view payload, const catalog::Catalog& catalog, Lsn lsn);
@@ -35,6 +37,7 @@ class LoadTracker {
 
   const storage::Store& store_;
   storage::Batch& batch_;
+  StatisticsRegistry& statistics_;
   std::map<catalog::StorageId, LoadState> loads_;
 };
 

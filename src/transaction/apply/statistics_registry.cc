@@ -78,12 +78,16 @@ void StatisticsRegistry::drop_storage(StorageId storage_id, Lsn lsn, storage::Ba
   }
 }
 
+void StatisticsRegistry::add_changes(StorageId storage_id, uint64_t count) {
+  const LockGuard guard(mutex_);
+  change_counts_[storage_id] += count;
+}
+
 void StatisticsRegistry::count_changes(const storage::Batch& batch) {
   const std::span<const storage::Mutation> mutations = batch.get_mutations();
   for (; next_sample_index_ < mutations.size();
        next_sample_index_ += 1 + random_() % (2 * kSampleInterval - 1)) {
-    const LockGuard guard(mutex_);
-    change_counts_[get_storage_id(mutations[next_sample_index_].key)] += kSampleInterval;
+    add_changes(get_storage_id(mutations[next_sample_index_].key), kSampleInterval);
   }
   next_sample_index_ -= mutations.size();
 }

@@ -30,6 +30,7 @@ class StatisticsRegistry {
   void apply_record(std::string_view payload, Lsn lsn, const catalog::Catalog& catalog,
                     storage::Batch& batch);
   void drop_storage(catalog::StorageId storage_id, Lsn lsn, storage::Batch& batch);
+  void add_changes(catalog::StorageId storage_id, uint64_t count);
   void count_changes(const storage::Batch& batch);
 
  private:

@@ -12,6 +12,7 @@
 #include "transaction/database.h"
 #include "transaction/keys.h"
 #include "transaction/primary_state.h"
+#include "transaction/value/value_keys.h"
 #include "transaction/write_state.h"
 
 namespace walshift::transaction {
@@ -24,12 +25,16 @@ constexpr uint64_t kProgressRowCount = 4096;
 // Ends the build from within a callback.
 struct StorageDropped {};
 
+// A loaded table has only its external values in the write set.
 bool has_own_rows(const TransactionContext& context, const catalog::Table& table) {
   WriteState* state = context.find_write_state();
+  const auto has_writes = [&](storage::KeyRange range) {
+    return WriteSet::Cursor(state->share_write_set(), state->get_write_set().get_write_count(),
+                            std::move(range), storage::Direction::kForward)
+               .get_write() != nullptr;
+  };
   return state != nullptr &&
-         WriteSet::Cursor(state->share_write_set(), state->get_write_set().get_write_count(),
-                          make_key_range(table, {}), storage::Direction::kForward)
-                 .get_write() != nullptr;
+         (has_writes(make_key_range(table, {})) || has_writes(make_value_range(table.storage_id)));
 }
 
 types::ColumnMask get_unused_columns(const catalog::Index& index) {
@@ -95,7 +100,7 @@ bool IndexLoader::is_storage_dropped() const {
          !context_.get_database().get_catalog()->find_storage_owner(index_.storage_id);
 }
 
-void IndexLoader::load_index() try {
+void IndexLoader::load_index(bool checks_key_size) try {
   Database& database = context_.get_database();
   PrimaryState& state = context_.get_primary_state();
   state.check_not_superseded(snapshot_->lsn);
@@ -127,7 +132,9 @@ void IndexLoader::load_index() try {
     uint64_t entry_count = 0;
     scans.read_rows([&](const TableRow& row) {
       const IndexEntry entry = make_index_entry(table_, index_, row.values, row.key, evaluator);
-      check_key_size(entry.key, {row.key});
+      if (checks_key_size) {
+        check_key_size(entry.key, {row.key});
+      }
       if (entry.key > loaded.last_key) {
         input.add_entry(entry.key, entry.value);
         ++entry_count;
@@ -147,16 +154,12 @@ void IndexLoader::load_index() try {
   progress_.begin_phase(BuildPhase::kLoading, total_entry_count);
   progress_.done_count = loaded.entry_count;
   LoadWriter writer(context_, index_.storage_id, sorter.get_size());
-  std::string previous_key;
   uint64_t unreported_count = 0;
   sorter.visit_entries([&](std::string_view key, std::string_view value) {
     // A key enters the WAL only after the next one has passed this test, so a later term that skips
     // the loaded keys skips no duplicate.
-    if (!value.empty()) {
-      if (key == previous_key) {
-        throw_duplicate(key, value);
-      }
-      previous_key = key;
+    if (key == writer.get_last_key()) {
+      throw_duplicate(key, value);
     }
     ++unreported_count;
     if (writer.add_entry(key, value)) {

@@ -14,13 +14,13 @@ class IndexLoader {
               const catalog::Table& table, const catalog::Index& index, SnapshotPtr snapshot,
               BuildProgress& progress);
 
-  // Returns false if `table` is so small that a transaction indexes it faster, or if the cluster
-  // version has no loads.
+  // Returns false if `table` is so small that a transaction indexes or rewrites it faster, or if
+  // the cluster version has no loads.
   static bool is_worthwhile(TransactionContext& context, const catalog::Table& table);
 
   // Continues after the last entry that an earlier term has loaded. Ends early if the index, being
   // in the committed catalog, loses its storage. Throws 23505.
-  void load_index();
+  void load_index(bool checks_key_size = true);
 
  private:
   std::unique_ptr<Scan> open_scan(const ScanRange& range) const;

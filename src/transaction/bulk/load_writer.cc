@@ -30,6 +30,10 @@ LoadWriter::LoadWriter(TransactionContext& context, catalog::StorageId storage_i
 }
 
 bool LoadWriter::add_entry(std::string_view key, std::string_view value) {
+  if (key <= last_key_) {  // Such a record would stop the replay of all nodes.
+    throw Error(sql_state::kInternalError, "the keys for storage {} do not ascend", storage_id_);
+  }
+  last_key_ = key;
   const bool is_full = block_.get_block().size() >= kMaxChunkSize;
   if (is_full) {
     append_block();
@@ -59,6 +63,7 @@ void LoadWriter::append_block() {
   WriteTicket ticket = state.admit_write(payload.size(), kBlockCost);
   ticket.report_append(*state.append_record(wal::RecordType::kLoad, payload));
   runtime::pause_at_injection_point("load_after_block");
+  runtime::check_interrupts();
 }
 
 void LoadWriter::apply_step(LoadStep step) {

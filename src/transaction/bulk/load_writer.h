@@ -20,6 +20,8 @@ class LoadWriter {
   // appended a record, which never has this entry.
   bool add_entry(std::string_view key, std::string_view value);
 
+  const std::string& get_last_key() const { return last_key_; }
+
   // Returns when new snapshots of this node have all entries.
   void complete_load();
 
@@ -30,6 +32,7 @@ class LoadWriter {
   TransactionContext& context_;
   const catalog::StorageId storage_id_;
   storage::SortedBlockWriter block_;
+  std::string last_key_;
   const uint64_t expected_size_;
   uint64_t record_count_ = 0;
   disk::Reservation file_reservation_;
