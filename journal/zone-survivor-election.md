@@ -36,3 +36,7 @@ not recover: a survivor lost its disk between its vote and the commit of that re
 state, and `--accept-data-loss` remains for it.
 
 A restarted survivor votes, because its witness proves its disk. A rebooted one does not.
+
+The first version sent the request once. A survivor that had just started refused it, because it may have granted a
+lease before its restart, and the command then advised `--accept-data-loss`. The unit test had waited a second after
+the restart. The candidate now repeats the request until the election's deadline.

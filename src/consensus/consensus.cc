@@ -95,6 +95,11 @@ void Consensus::handle_timer(TimePoint now) {
     primary_id_ = kNoNode;
   }
   load_membership();
+  if (now < survivor_election_deadline_) {
+    // A voter refuses the request for a lease's duration after its start.
+    broadcast_message(
+        VoteRequest{state_.term, VoteKind::kSurvivorVote, now, environment_.get_insert_position()});
+  }
   if (is_voter_) {
     start_pre_vote(now);
   } else {

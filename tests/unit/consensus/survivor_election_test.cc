@@ -102,6 +102,23 @@ TEST_F(SurvivorElectionTest, AcceptsRestartedVotersButNoRebootedOne) {
   }
 }
 
+// For a lease's duration after its start, a node refuses every vote.
+TEST_F(SurvivorElectionTest, WaitsForAVoterThatHasJustStarted) {
+  for (const bool restarts_candidate : {false, true}) {
+    start_cluster("aabb");
+    power_off_nodes({3, 4});
+    if (restarts_candidate) {
+      cluster->crash_node(1);
+      cluster->start_node(1);
+    }
+    cluster->crash_node(2);
+    cluster->start_node(2);
+    cluster->run_for(20ms);
+    start_election(1);
+    EXPECT_TRUE(cluster->run_until_commit(3s));
+  }
+}
+
 // Node 3 and the other zone are an election quorum of the earlier membership.
 TEST_F(SurvivorElectionTest, CommitsNothingUntilEverySurvivorHasTheMembership) {
   start_cluster("aaabbb");
