@@ -2,6 +2,7 @@
 
 import json
 
+import psycopg
 import pytest
 
 from tests.integration.strict_consumer import FORMATS
@@ -100,3 +101,10 @@ def test_message_lies_between_the_changes_with_its_own_lsn(node, row_count):
     assert get_changes(node, "pgoutput", "copied") == changes
     assert get_changes(node, "pgoutput", "plain") == [
         change for change in changes if change[1][:1] != b"M"]
+
+
+def test_prefix_is_reserved(shared_node):
+    for is_transactional in True, False:
+        with pytest.raises(psycopg.errors.ReservedName):
+            shared_node.execute("SELECT pg_logical_emit_message(%s, %s, '{}')",
+                                [is_transactional, PREFIX.decode()])

@@ -1,3 +1,4 @@
+#include "decoding/ddl_message.h"
 #include "node/node.h"
 #include "server/logical/registration.h"
 #include "server/logical/slot_creation.h"
@@ -127,6 +128,11 @@ Value synchronize_slots(const FunctionCall& call) {
 
 // The argument `flush` has no effect, because every message is durable when its commit returns.
 Value emit_message(const FunctionCall& call) {
+  // Any role can call this, and consumers apply DDL messages with their own privileges.
+  if (call[1].get_text() == decoding::kDdlMessagePrefix) {
+    throw Error(sql_state::kReservedName, "message prefix \"{}\" is reserved for DDL messages",
+                decoding::kDdlMessagePrefix);
+  }
   return make_lsn_value(call.session,
                         call.session.get_transaction().get_writer().emit_message(
                             {call[0].get_bool(), call[1].get_text(), call[2].get_bytes()}));
