@@ -24,6 +24,9 @@ not keep them in a floating-point number.
 The offset is in the term-start record and in the term history, so every node, seed and backup has it. It needs
 cluster version 4, to which a restore therefore raises an older backup.
 
+`--target-lsn` at first took WAL positions too. A lost commit's LSN is such a position, so a restore to it silently
+gave a state of the new history. It is refused now, with the equivalent LSN in the hint.
+
 The check of record boundaries is gone, with its extra round trip and its second pass over the WAL.
 
 Tests: `tests/integration/test_lsn_jumps.py`, `tests/unit/wal/lsn_jumps_test.cc`.

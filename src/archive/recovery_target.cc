@@ -27,10 +27,14 @@ TargetFinder::TargetFinder(RecoveryTarget target, Lsn backup_end_lsn,
   }
 }
 
-// A target is a client LSN, or a WAL position from a log or `wal dump`, which is far smaller.
-std::optional<Lsn> TargetFinder::get_target_position() const {
-  const uint64_t offset = jumps_.get_offset_at(kMaxLsn);
-  return target_.lsn && *target_.lsn >= offset ? *target_.lsn - offset : target_.lsn;
+// A WAL position after a jump is refused, because it equals the client LSN of a lost commit.
+std::optional<Lsn> TargetFinder::get_target_position() const try {
+  return target_.lsn ? std::optional(jumps_.get_wal_position(*target_.lsn)) : std::nullopt;
+} catch (const Error& error) {
+  throw Error(error).with_hint(
+      fmt::format("Use a backup of the discarded history. If the target is a WAL position from a "
+                  "log, the status or wal dump, use {} instead.",
+                  format_lsn(jumps_.get_client_lsn(*target_.lsn))));
 }
 
 bool TargetFinder::accept_record(const wal::Record& record) {
@@ -48,7 +52,7 @@ bool TargetFinder::accept_record(const wal::Record& record) {
     if (is_end_time_unknown_) {
       throw Error(sql_state::kInvalidParameterValue,
                   "cannot find {}: the last commits before LSN {} have no time", describe_target(),
-                  format_lsn(record.start_lsn))
+                  format_lsn(jumps_.get_client_lsn(record.start_lsn)))
           .with_hint(fmt::format("Lean commits have a time only while a node archives. Use "
                                  "--target-lsn, or a time from {} on.",
                                  format_time(*time)));

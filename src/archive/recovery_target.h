@@ -16,7 +16,8 @@ struct RecoveryTarget {
 std::string format_time(WallTime time);
 
 // Finds where the WAL of a backup and an archive reaches a target. The methods throw 22023 if the
-// WAL cannot give exactly the state at the target. Not thread-safe.
+// WAL cannot give exactly the state at the target, or 55000 if a jump has passed over it. Not
+// thread-safe.
 class TargetFinder {
  public:
   // No commit in the backup's row store is later than `backup_time`, if that is known.

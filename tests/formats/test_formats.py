@@ -112,6 +112,7 @@ def test_backup_is_restored_whole(walshift_binary, tmp_path, version):
     with restore_cluster(walshift_binary, tmp_path / "backup", node_count=2) as cluster:
         cluster.wait_for_recovery()
         cluster.wait_for_replay()
+        assert cluster.get_wal_lsn() > 1 << 44, "the LSNs have not jumped"
         for node in cluster.nodes:
             check_results(node, results)
             wait_until(lambda: node.get_status()["cluster_version"] == FORMAT_VERSIONS[-1])

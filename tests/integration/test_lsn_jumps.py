@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import struct
 
@@ -10,7 +11,8 @@ import pytest
 
 from harness.server import format_lsn, parse_lsn
 from harness.system import run_command, wait_until
-from tests.integration.archive_support import restore_cluster, wait_for_archive
+from tests.integration.archive_support import (create_archive, create_backup, force_primary,
+                                               restore_cluster, wait_for_archive, write_wal)
 from tests.integration.slot_support import (CREATE_TABLE, capture_sql_state, create_slot,
                                             get_slot_column, insert_items, open_cursor, open_stream,
                                             peek_item_ids)
@@ -147,10 +149,41 @@ def test_client_lsn_is_a_restore_target(node, walshift_binary, tmp_path):
         output = run_command(*format_create_command(primary, tmp_path / "second")).stdout
         assert parse_lsn(output.split("LSN ")[1].split(".")[0]) >= first_lsn
         insert_items(primary, 1)
-        targets = [format_lsn(restored.get_wal_lsn()), primary.get_status()["applied_lsn"]]
+        target = format_lsn(restored.get_wal_lsn())
         insert_items(primary, 2)
         wait_for_archive(primary)
-    for target in targets:
-        with restore_cluster(walshift_binary, tmp_path / "second", "--archive-directory", archive,
-                             "--target-lsn", target) as restored:
-            assert restored.get_primary().execute("SELECT id FROM items") == [(1,)]
+    with restore_cluster(walshift_binary, tmp_path / "second", "--archive-directory", archive,
+                         "--target-lsn", target) as restored:
+        assert restored.get_primary().execute("SELECT id FROM items") == [(1,)]
+
+
+def test_lost_position_is_no_restore_target(start_cluster, tmp_path):
+    archive = create_archive(tmp_path)
+    cluster = start_cluster(3, {"wal_archive_directory": archive})
+    primary, standby, survivor = cluster.nodes
+    primary.execute(CREATE_TABLE)
+    backup = create_backup(primary, tmp_path / "backup")
+    cluster.wait_for_replay()
+    survivor.stop()
+    lost_lsn = format_lsn(write_lost_commits(primary)[-1])
+    cluster.kill([primary, standby])
+    for lost_node in primary, standby:
+        shutil.rmtree(lost_node.directory)
+    force_primary(survivor)
+    write_wal(survivor, 1)  # The WAL passes the lost position.
+    insert_items(survivor, 1)
+    wal_position = survivor.get_status()["applied_lsn"]
+    insert_items(survivor, 2)
+    wait_for_archive(survivor)
+
+    def get_refusal(target):
+        result = run_command(cluster.binary, "backup", "verify", "--backup-directory", backup,
+                             "--archive-directory", archive, "--target-lsn", target, check=False)
+        assert result.returncode == 1 and "not part of this cluster's history" in result.stderr
+        return result.stderr
+
+    get_refusal(lost_lsn)
+    client_lsn = re.search(r"use (\S+) instead", get_refusal(wal_position))[1]
+    with restore_cluster(cluster.binary, backup, "--archive-directory", archive,
+                         "--target-lsn", client_lsn) as restored:
+        assert restored.get_primary().execute("SELECT id FROM items") == [(1,)]
