@@ -40,3 +40,13 @@ A restarted survivor votes, because its witness proves its disk. A rebooted one 
 The first version sent the request once. A survivor that had just started refused it, because it may have granted a
 lease before its restart, and the command then advised `--accept-data-loss`. The unit test had waited a second after
 the restart. The candidate now repeats the request until the election's deadline.
+
+## Two true confirmations
+
+A review lost a commit without a false confirmation: stop zone a, confirm that, write in zone b, stop b, start a, and
+confirm again. Zone a still had the old membership, and the command printed that no commit was lost. When b returned,
+the two single voters deposed each other about once a second, and both accepted writes.
+
+No node of zone a can know of the first election. But if one of them has run since it last had a primary, the first
+confirmation was false or never given. Otherwise the command asks for that fact, with `--confirm-no-earlier-force`.
+Refusing restarted survivors altogether would cost the slots of an operator who tried a restart first.

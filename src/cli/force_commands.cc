@@ -54,7 +54,7 @@ std::string find_hidden_member(const Json& nodes) {
         (!node["pid"].is_null() || node.value("error", "") == kWrongTokenError)) {
       return fmt::format("{} is running but does not report its status", name);
     }
-    for (const char* key : {"primary", "upstream"}) {  // Version 0.1.0 reports only the second.
+    for (const char* key : {"primary", "upstream"}) {
       const Json source = node.value(key, Json());
       if (!source.is_null() && std::ranges::none_of(nodes, [&](const Json& other) {
             return other["name"] == source && is_blocked_primary(other);
@@ -207,7 +207,8 @@ void force_primary(const Path& data_directory, std::string_view node_name, bool 
              node.get_qualified_name());
 }
 
-void elect_survivor(const Path& data_directory, std::string_view node_name) {
+void elect_survivor(const Path& data_directory, std::string_view node_name,
+                    bool confirms_no_earlier_force) {
   const NodeLayout node = select_one_node(data_directory, node_name);
   const std::string& name = node.configuration.node_name;
   const std::string action = fmt::format("make {} the primary", name);
@@ -223,6 +224,18 @@ void elect_survivor(const Path& data_directory, std::string_view node_name) {
     throw Error(kObjectNotInPrerequisiteState, "cannot {}: {} has newer WAL", action,
                 newest["name"].get<std::string>())
         .with_hint("Force that node instead.");
+  }
+  // A voter is a standby only if it has run since it last had a primary. So its zone was not down,
+  // and no true confirmation has let the other one continue alone.
+  if (!confirms_no_earlier_force &&
+      std::ranges::none_of(voters.begin(), voters.end(),
+                           [](const Json& voter) { return voter["role"] == "standby"; })) {
+    throw Error(kObjectNotInPrerequisiteState,
+                "cannot {}: the absent voters may have continued alone while these were down",
+                action)
+        .with_hint(
+            "If no absent voter was forced since then, add --confirm-no-earlier-force. "
+            "Otherwise start the absent voters, or use --accept-data-loss.");
   }
   try {
     request_leadership(node, "/survivor-election", target.value("term", Term{0}));

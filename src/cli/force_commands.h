@@ -10,8 +10,9 @@ namespace walshift::cli {
 void force_primary(const Path& data_directory, std::string_view node_name, bool accepts_data_loss);
 
 // Loses no commit: elects the node without the absent voters, if the running ones have every
-// commit.
-void elect_survivor(const Path& data_directory, std::string_view node_name);
+// commit. If all of those have restarted, only `confirms_no_earlier_force` establishes that.
+void elect_survivor(const Path& data_directory, std::string_view node_name,
+                    bool confirms_no_earlier_force);
 
 // Ends the wait of a running majority for absent members, by making its node with the newest WAL
 // the primary. `cluster_name` is as for select_one_cluster.

@@ -51,6 +51,7 @@ struct Arguments {
   bool checks_health = false;
   bool accepts_data_loss = false;
   bool confirms_zone_down = false;
+  bool confirms_no_earlier_force = false;
   bool creates_cluster = false;
 };
 
@@ -269,9 +270,13 @@ void add_leadership_commands(CLI::App& cluster, Arguments& arguments) {
       ->add_flag("--confirm-zone-down", arguments.confirms_zone_down,
                  "Proceed if the running voters have every commit; the others must be down")
       ->excludes("--accept-data-loss");
+  force
+      ->add_flag("--confirm-no-earlier-force", arguments.confirms_no_earlier_force,
+                 "No absent voter was forced while the running ones were down")
+      ->needs("--confirm-zone-down");
   force->callback([&] {
     if (arguments.confirms_zone_down) {
-      elect_survivor(arguments.path, arguments.node_name);
+      elect_survivor(arguments.path, arguments.node_name, arguments.confirms_no_earlier_force);
     } else {
       force_primary(arguments.path, arguments.node_name, arguments.accepts_data_loss);
     }

@@ -69,7 +69,7 @@ bool Consensus::is_rollback_evident(NodeId sender_id, const ProbeReply& reply) c
   }
   const bool follows_other_node = primary_id_ != kNoNode && primary_id_ != sender_id;
   const EpochReport& report = reply.epoch_report;
-  if (report.term == 0) {  // As from every peer before version 3.
+  if (report.term == 0) {  // The peer has no report about this node.
     return reply.highest_durable_lsn > end.lsn && get_history_epoch(state_.term) == 0 &&
            !follows_other_node;
   }

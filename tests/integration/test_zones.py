@@ -12,6 +12,7 @@ import pytest
 
 from harness.system import run_command, wait_until
 from tests.integration.slot_support import create_slot
+from tests.known_issues.support import launch_node
 
 ZONES = ["a", "a", "b", "c"]
 
@@ -116,6 +117,36 @@ def test_confirmed_loss_of_one_of_two_zones_keeps_commits_and_slots(start_cluste
         node.start()
     wait_until(lambda: primary.execute("SELECT DISTINCT state FROM walshift_members")
                == [("voter",)], "the restoration of the lost zone")
+
+
+def confirm_zone_down(node, *arguments):
+    return node.cluster.run_command("force-primary", "--to", node.name, "--confirm-zone-down",
+                                    *arguments, check=False)
+
+
+def test_zone_that_was_down_is_not_confirmed_after_the_other_has_continued(start_cluster):
+    cluster = start_cluster(2, zones=["a", "b"])
+    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+    standby.kill()
+    wait_until(lambda: confirm_zone_down(primary).returncode == 0, "the survivor's election")
+    primary.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    primary.kill()
+    launch_node(standby)
+    wait_until(lambda: standby.get_status().get("members"), "the restarted standby")
+    assert "may have continued alone" in confirm_zone_down(standby).stderr
+    primary.start()
+    assert cluster.get_primary().execute("TABLE items") == []
+
+
+def test_restarted_zone_continues_after_a_second_confirmation(start_cluster):
+    cluster = start_cluster(2, zones=["a", "b"])
+    survivor = cluster.get_primary()
+    survivor.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    cluster.kill()
+    launch_node(survivor)
+    wait_until(lambda: survivor.get_status().get("members"), "the restarted survivor")
+    assert confirm_zone_down(survivor, "--confirm-no-earlier-force").returncode == 0
+    survivor.execute("INSERT INTO items VALUES (1)")
 
 
 def test_running_cluster_gets_zones_under_load_and_then_survives_one(cluster):

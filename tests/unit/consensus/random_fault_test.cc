@@ -437,7 +437,7 @@ void RandomFaultTest::run_faults(FaultMix mix) {
   for (NodeId id = 1; id <= cluster.get_node_count(); ++id) {
     if (const Membership membership = cluster.get_node(id).get_logged_membership();
         membership.needs_unanimity &&
-        membership.version >= cluster.get_committed_membership().version &&
+        membership.version > cluster.get_committed_membership().version &&
         !can_recover(cluster, membership)) {
       return cluster.run_for(3s);
     }
