@@ -287,56 +287,87 @@ SUBQUERY_SETUP = SETUP + """;
 SERIALIZATION_FAILURE = "40001"
 
 
-def compare_rechecks(runners, statements):
-    """Each statement must match PostgreSQL, or else get 40001 for a changed amount."""
+def compare_rechecks(runners, statements, failing_amounts=(11, 12)):
+    """Each statement must get 40001 for `failing_amounts`, and otherwise match PostgreSQL."""
     for amount, statement in product((10, 11, 12), statements):
         steps = [f"a: UPDATE t SET amount = {amount} WHERE id = 1", f"b: {statement}", "a: COMMIT"]
-        actual, expected = (runner.run_schedule("READ COMMITTED", steps, setup=SUBQUERY_SETUP)
-                            for runner in runners)
-        assert actual == expected or (amount != 10 and actual[0][1][1] == SERIALIZATION_FAILURE)
+        if amount in failing_amounts:
+            results, _ = runners[0].run_schedule("READ COMMITTED", steps, setup=SUBQUERY_SETUP)
+            assert results[1][1] == SERIALIZATION_FAILURE, steps
+        else:
+            compare_schedules(runners, "READ COMMITTED", [steps], setup=SUBQUERY_SETUP)
 
 
-@pytest.mark.parametrize("condition", [
-    "EXISTS (SELECT FROM tiers WHERE low = amount)",
-    "EXISTS (SELECT FROM tiers WHERE high = amount + 1)",
-    "EXISTS (SELECT 1 FROM tiers WHERE amount BETWEEN low AND high LIMIT 1)",
-    "id = 1 AND EXISTS (SELECT FROM tiers WHERE low = amount)",
-    "EXISTS (SELECT FROM tiers a JOIN tiers b USING (high) WHERE b.low = amount)",
-    "EXISTS (SELECT FROM tiers a WHERE a.low = 10 * id AND EXISTS ("
-    "SELECT FROM tiers b WHERE b.high = a.high))",
-    "EXISTS (SELECT count(*) FROM tiers WHERE low = amount HAVING count(*) > 0)",
-    "code = 0 OR EXISTS (SELECT FROM tiers WHERE low = amount)",
-    "amount IN (SELECT low FROM tiers)",
-    "amount / 2 IN (SELECT max(low) / 2 FROM tiers GROUP BY high)",
-    "(id * 0, amount + 1) IN (SELECT 0, high FROM tiers)",
-    "amount <= ANY (SELECT high FROM tiers)",
-    "id IN (SELECT low / 10 FROM tiers)",
-    "(amount, 0) IN (VALUES (10, 0), (12, 0))",
-    "EXISTS (SELECT FROM unnest(ARRAY[10, 11 + id]) value WHERE value = amount)",
-    "EXISTS (SELECT FROM tiers WHERE low = amount UNION ALL SELECT FROM tiers WHERE high = amount)",
-    "EXISTS (SELECT FROM tiers a JOIN tiers b ON a.low = b.low AND b.low = amount)",
-    "NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
-    "amount < 12 AND NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
-    "code = 0 OR NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
-    "NOT EXISTS (SELECT FROM unnest(ARRAY[10 + id]) value WHERE value = amount)",
-    "amount NOT IN (SELECT high FROM tiers)",
-    "NOT EXISTS (SELECT WHERE amount = 11)",
-    *(f"NOT EXISTS (SELECT FROM {source} s (high) WHERE high = amount)" for source in [
-        "(VALUES (11))", "(VALUES (11), (13))", "(SELECT 11)", "(SELECT 11 OFFSET 0)", "abs(11)",
-        "(SELECT high FROM tiers UNION ALL SELECT 12)", "(SELECT 11 UNION SELECT 12)"]),
-    *(f"{test} (SELECT FROM tiers WHERE {column} = amount {clause})"
-      for test, column in [("EXISTS", "low"), ("NOT EXISTS", "high")]
-      for clause in ["LIMIT (SELECT 1)", "LIMIT id", "LIMIT 2", "ORDER BY low", "GROUP BY low"]),
-    *("EXISTS (SELECT FROM tiers a WHERE low = 10 * id AND NOT EXISTS"
-      f" (SELECT FROM tiers WHERE high = amount + 0 * {column}))" for column in ["id", "a.low"]),
-    "amount IN (SELECT low FROM tiers WHERE high > id UNION ALL SELECT 11)",
-    "10 IN (SELECT DISTINCT low FROM tiers WHERE high > amount)",
-    "20 IN (SELECT low + amount FROM tiers)",
-    "amount IN (SELECT low FROM tiers UNION ALL SELECT 11)",
-])
-def test_recheck_of_a_subquery_matches_postgres_or_fails(runners, condition):
+LIMITING_CLAUSES = ["LIMIT (SELECT 1)", "LIMIT id", "LIMIT 2", "ORDER BY low", "GROUP BY low"]
+# The keys are the new amounts for which a recheck gets 40001.
+SUBQUERY_CONDITIONS = {
+    (): [
+        "EXISTS (SELECT FROM tiers a WHERE a.low = 10 * id AND EXISTS ("
+        "SELECT FROM tiers b WHERE b.high = a.high))",
+        "code = 0 OR EXISTS (SELECT FROM tiers WHERE low = amount)",
+        "id IN (SELECT low / 10 FROM tiers)",
+        "EXISTS (SELECT FROM tiers WHERE low = amount UNION ALL"
+        " SELECT FROM tiers WHERE high = amount)",
+        "EXISTS (SELECT FROM tiers a JOIN tiers b ON a.low = b.low AND b.low = amount)",
+        "code = 0 OR NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
+        "amount NOT IN (SELECT high FROM tiers)"],
+    (11,): [
+        "NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
+        "amount < 12 AND NOT EXISTS (SELECT FROM tiers WHERE high = amount)",
+        "NOT EXISTS (SELECT FROM unnest(ARRAY[10 + id]) value WHERE value = amount)",
+        "NOT EXISTS (SELECT WHERE amount = 11)",
+        *(f"NOT EXISTS (SELECT FROM {source} s (high) WHERE high = amount)" for source in [
+            "(VALUES (11))", "(VALUES (11), (13))", "(SELECT 11)", "(SELECT 11 OFFSET 0)",
+            "abs(11)"]),
+        *(f"NOT EXISTS (SELECT FROM tiers WHERE high = amount {clause})"
+          for clause in LIMITING_CLAUSES)],
+    (12,): [
+        "EXISTS (SELECT FROM tiers WHERE low = amount)",
+        "EXISTS (SELECT FROM tiers WHERE high = amount + 1)",
+        "EXISTS (SELECT 1 FROM tiers WHERE amount BETWEEN low AND high LIMIT 1)",
+        "id = 1 AND EXISTS (SELECT FROM tiers WHERE low = amount)",
+        "EXISTS (SELECT FROM tiers a JOIN tiers b USING (high) WHERE b.low = amount)",
+        "amount IN (SELECT low FROM tiers)",
+        "(id * 0, amount + 1) IN (SELECT 0, high FROM tiers)",
+        "(amount, 0) IN (VALUES (10, 0), (12, 0))",
+        "EXISTS (SELECT FROM unnest(ARRAY[10, 11 + id]) value WHERE value = amount)",
+        *(f"EXISTS (SELECT FROM tiers WHERE low = amount {clause})"
+          for clause in LIMITING_CLAUSES)],
+    (11, 12): [
+        "EXISTS (SELECT count(*) FROM tiers WHERE low = amount HAVING count(*) > 0)",
+        "amount / 2 IN (SELECT max(low) / 2 FROM tiers GROUP BY high)",
+        "amount <= ANY (SELECT high FROM tiers)",
+        *(f"NOT EXISTS (SELECT FROM {source} s (high) WHERE high = amount)" for source in [
+            "(SELECT high FROM tiers UNION ALL SELECT 12)", "(SELECT 11 UNION SELECT 12)"]),
+        *("EXISTS (SELECT FROM tiers a WHERE low = 10 * id AND NOT EXISTS"
+          f" (SELECT FROM tiers WHERE high = amount + 0 * {column}))"
+          for column in ["id", "a.low"]),
+        "amount IN (SELECT low FROM tiers WHERE high > id UNION ALL SELECT 11)",
+        "10 IN (SELECT DISTINCT low FROM tiers WHERE high > amount)",
+        "20 IN (SELECT low + amount FROM tiers)",
+        "amount IN (SELECT low FROM tiers UNION ALL SELECT 11)"]}
+
+
+@pytest.mark.parametrize("condition, failing_amounts", [
+    (condition, amounts) for amounts, conditions in SUBQUERY_CONDITIONS.items()
+    for condition in conditions])
+def test_recheck_of_a_subquery_matches_postgres_or_fails(runners, condition, failing_amounts):
     compare_rechecks(runners, [f"UPDATE t SET code = -code WHERE {condition}",
-                               f"SELECT * FROM t WHERE {condition} ORDER BY code FOR UPDATE"])
+                               f"SELECT * FROM t WHERE {condition} ORDER BY code FOR UPDATE"],
+                     failing_amounts)
+
+
+def compare_join_rechecks(runners, join, failing_amounts):
+    compare_rechecks(runners, [f"SELECT * FROM t {join} ORDER BY {key} FOR UPDATE OF t"
+                               for key in ("id", "-id")], failing_amounts)
+
+
+@pytest.mark.parametrize("join, failing_amounts", [
+    ("LEFT JOIN (tiers CROSS JOIN (SELECT 11 AS value) s) ON value = amount", ()),
+    ("LEFT JOIN (SELECT 10 UNION SELECT 11) s (value) ON value = amount", ()),
+    ("JOIN tiers s ON s.low = 10 AND EXISTS (SELECT FROM tiers WHERE low = amount)", (12,))])
+def test_recheck_of_a_join_matches_postgres_or_fails(runners, join, failing_amounts):
+    compare_join_rechecks(runners, join, failing_amounts)
 
 
 @pytest.mark.parametrize("join", [
@@ -353,8 +384,6 @@ def test_recheck_of_a_subquery_matches_postgres_or_fails(runners, condition):
     "LEFT JOIN LATERAL (SELECT amount AS value) s ON value = 11",
     "LEFT JOIN (SELECT 11 AS value) s ON value = amount",
     "LEFT JOIN (VALUES (11)) s (value) ON value = amount",
-    "LEFT JOIN (tiers CROSS JOIN (SELECT 11 AS value) s) ON value = amount",
-    "JOIN tiers s ON s.low = 10 AND EXISTS (SELECT FROM tiers WHERE low = amount)",
     ", LATERAL (SELECT amount UNION ALL SELECT 0) s (value) WHERE value = 10",
     ", LATERAL (SELECT amount, 1 UNION ALL SELECT amount - 1, 2) s (value) WHERE value = 10",
     ", LATERAL (SELECT high FROM tiers WHERE low = amount UNION ALL SELECT 0 WHERE amount = 11) s",
@@ -364,7 +393,7 @@ def test_recheck_of_a_subquery_matches_postgres_or_fails(runners, condition):
     "LEFT JOIN LATERAL (SELECT amount UNION ALL SELECT 0) s (value) ON value = 10",
     "LEFT JOIN LATERAL (SELECT amount UNION ALL SELECT 0) s (value) ON value = 11",
     *(f"LEFT JOIN {union} s (value) ON value = amount" for union in [
-        "(SELECT 10 UNION ALL SELECT 11)", "(SELECT 10 UNION SELECT 11)",
+        "(SELECT 10 UNION ALL SELECT 11)",
         "(SELECT low FROM tiers UNION ALL SELECT 12)",
         "(SELECT n + 1 FROM (SELECT 9 UNION ALL SELECT 10 UNION ALL SELECT 11) u (n) WHERE n < 11)",
         "(SELECT 10, random() < 2 UNION ALL SELECT 11, false)",
@@ -372,8 +401,7 @@ def test_recheck_of_a_subquery_matches_postgres_or_fails(runners, condition):
     "LEFT JOIN (SELECT 1 UNION ALL SELECT 2) s (value) ON amount = 11",
 ])
 def test_recheck_of_a_lateral_subquery_matches_postgres_or_fails(runners, join):
-    compare_rechecks(runners, [f"SELECT * FROM t {join} ORDER BY {key} FOR UPDATE OF t"
-                               for key in ("id", "-id")])
+    compare_join_rechecks(runners, join, (11, 12))
 
 
 @pytest.mark.parametrize("source", [
