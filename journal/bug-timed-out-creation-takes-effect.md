@@ -28,6 +28,11 @@ session before it has passed on a row. The node cannot decide that itself, becau
 Cost: two directory syncs, and behind a relay one round trip.
 
 What remains is a kill between the marker's removal and the write to the socket, and a node that never returns.
+The rest of the request runs between those two, so a kill during a later statement of it keeps the slot too.
+
+The undo can also come late: a retry on another node gets 42710, and the unused slot disappears when the killed node
+returns. Counting that refusal as a use would keep the slot for good under a client that retries until it succeeds, and
+would not cover one that only reads `pg_replication_slots`. So it stays open.
 
 Tests: `tests/integration/test_slot_lifetimes.py`.
 
