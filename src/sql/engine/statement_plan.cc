@@ -396,7 +396,7 @@ std::unique_ptr<Cursor> StatementPlan::modify_table(const Operator& root,
                                                     Execution& execution) const {
   TableWriter writer(*target_, execution);
   const auto* insert = std::get_if<Insert>(&bound_.body);
-  writer.execute_body(bound_.body, root, reservation_.get());
+  writer.execute_body(bound_.body, root, find_reservable_columns, reservation_.get());
   if (insert != nullptr) {
     // The other rows of a RowTemplate.
     const std::span<types::Value> parameters = execution.get_parameters();
@@ -424,7 +424,8 @@ std::unique_ptr<Cursor> StatementPlan::execute_all_bodies(const PhysicalPlan& pl
   visibility.prepare_read();
   std::deque<TableWriter> writers;
   const auto execute_write = [&](const StatementBody& body, const Operator& source) {
-    writers.emplace_back(*find_target(body), execution).execute_body(body, source);
+    writers.emplace_back(*find_target(body), execution)
+        .execute_body(body, source, find_reservable_columns);
     return writers.back().take_returned_rows();
   };
   const auto execute_table = [&](const CommonTable* table) {

@@ -7,7 +7,6 @@
 #include "sql/executor/enclosing_write.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/update_reserver.h"
-#include "sql/planner/reservation_planner.h"
 #include "transaction/lock/lock_table.h"
 #include "types/format.h"
 #include "types/text.h"
@@ -56,11 +55,12 @@ TableWriter::TableWriter(const ModifyTarget& target, Execution& execution)
       transaction_(execution.get_transaction()) {}
 
 void TableWriter::execute_body(const StatementBody& body, const Operator& source,
+                               ColumnFinder find_reservable_columns,
                                const ReservationPlan* reservation) {
   if (const auto* insert = std::get_if<Insert>(&body)) {
     execute_insert(*insert, source);
   } else if (const auto* update = std::get_if<Update>(&body)) {
-    execute_update(*update, source, reservation);
+    execute_update(*update, source, find_reservable_columns, reservation);
   } else {
     execute_delete(source);
   }
@@ -80,6 +80,7 @@ void TableWriter::execute_insert(const Insert& insert, const Operator& source) {
 }
 
 void TableWriter::execute_update(const Update& update, const Operator& source,
+                                 ColumnFinder find_reservable_columns,
                                  const ReservationPlan* reservation) {
   std::optional<UpdateReserver> reserver;
   // An enclosing statement can hold a locked version of the row, which would lack the reservation.

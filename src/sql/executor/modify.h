@@ -13,11 +13,15 @@ struct ReservationPlan;
 // `target` and `execution` must outlive it. Not thread-safe.
 class TableWriter {
  public:
+  // The planner's analysis for walshift_row_waits. It runs only after a sampled lock wait.
+  using ColumnFinder = std::vector<size_t> (*)(const Update& update);
+
   TableWriter(const ModifyTarget& target, Execution& execution);
 
   // For an INSERT, `source` produces the rows of Insert::source, and is empty without one.
   // Otherwise it is a locking operator (row_lock.h) on the target table.
   void execute_body(const StatementBody& body, const Operator& source,
+                    ColumnFinder find_reservable_columns,
                     const ReservationPlan* reservation = nullptr);
   void execute_insert(const Insert& insert, const Operator& source);
 
@@ -35,7 +39,7 @@ class TableWriter {
 
  private:
   void execute_update(const Update& update, const Operator& source,
-                      const ReservationPlan* reservation);
+                      ColumnFinder find_reservable_columns, const ReservationPlan* reservation);
   void execute_delete(const Operator& source);
   void insert_row(const Insert& insert, const std::vector<Expression>& expressions);
   bool resolve_conflict(const OnConflict& on_conflict);
