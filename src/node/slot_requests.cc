@@ -98,6 +98,7 @@ std::shared_ptr<SlotService::PendingResult> SlotService::submit_command(Scope sc
                                                                         slot::Command command) {
   auto pending = std::make_shared<PendingResult>();
   const LockGuard lock(mutex_);
+  resolve_inherited_creations_unlocked();
   if (command.is_release_pending) {
     release_announcement_time_ = get_monotonic_time();
   }
@@ -254,7 +255,8 @@ slot::Slot SlotService::create_slot(const SlotUser& user, const SlotCreation& cr
     return slot;
   } catch (const std::exception&) {
     if (persisting_id) {
-      roll_back_creation(scope, session, *persisting_id);
+      const LockGuard lock(mutex_);
+      roll_back_creation_unlocked(scope, session, *persisting_id);
     }
     // After a refusal, the release could only end this session's acquisition of an older slot.
     if (pending == nullptr || !pending->is_complete ||
@@ -266,13 +268,30 @@ slot::Slot SlotService::create_slot(const SlotUser& user, const SlotCreation& cr
 }
 
 // The persist command can still take effect, and the node's next command follows it.
-void SlotService::roll_back_creation(Scope scope, slot::SessionId session,
-                                     const SlotCreationId& creation) {
-  const LockGuard lock(mutex_);
+void SlotService::roll_back_creation_unlocked(Scope scope, slot::SessionId session,
+                                              const SlotCreationId& creation) {
   state_machine_.submit_command(scope, make_rollback_command(session, creation),
                                 [this, creation](const slot::Result&)
                                     REQUIRES(mutex_) { settled_creations_.push_back(creation); });
   state_changed_.notify_all();
+}
+
+// An older copy of the directory can have the marker of a creation that has since succeeded. The
+// node knows whether it has such a copy once it has reached a primary.
+void SlotService::resolve_inherited_creations_unlocked() {
+  if (inherited_creations_.empty() ||
+      !(replicator_.get_catch_up_lsn() || replicator_.was_disk_outdated())) {
+    return;
+  }
+  for (const SlotCreationId& creation : std::exchange(inherited_creations_, {})) {
+    if (replicator_.was_disk_outdated()) {
+      log_warning("not undoing the creation of slot \"{}\", because the disk is outdated",
+                  creation.name);
+      settled_creations_.push_back(creation);
+    } else {
+      roll_back_creation_unlocked(Scope::kCluster, {}, creation);
+    }
+  }
 }
 
 void SlotService::remove_settled_markers() {

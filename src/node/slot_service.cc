@@ -55,6 +55,7 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
       replicator_(replicator),
       retention_hold_(wal.get_retention().acquire_oldest_hold("the slots")),
       state_machine_(options_.node_id, replicator.get_incarnation(), *this) {
+  inherited_creations_ = list_creation_markers(options_.directory);
   if (!options_.checkpoint_state.empty()) {
     state_machine_.restore_replicated_state(options_.checkpoint_state);
   }
@@ -75,9 +76,6 @@ SlotService::SlotService(SlotServiceOptions options, wal::Wal& wal, transaction:
 SlotService::~SlotService() = default;
 
 void SlotService::start() {
-  for (const SlotCreationId& creation : list_creation_markers(options_.directory)) {
-    roll_back_creation(slot::Scope::kCluster, {}, creation);
-  }
   maintenance_worker_.emplace("slots", [this] {
     while (true) {
       try {
@@ -259,6 +257,7 @@ void SlotService::run_maintenance() {
   bool is_discard_complete = false;
   {
     const LockGuard lock(mutex_);
+    resolve_inherited_creations_unlocked();
     state_machine_.run_maintenance(limits);
     expire_reader_holds_unlocked(decision.shortage_size > 0);
     event_log_.log_invalidations();

@@ -333,8 +333,9 @@ class SlotService final : private slot::Environment {
   slot::Result commit_command(slot::Scope scope, const slot::Command& command);
   void release_slot(slot::Scope scope, slot::SessionId session, const std::string& name,
                     Duration timeout);
-  void roll_back_creation(slot::Scope scope, slot::SessionId session,
-                          const SlotCreationId& creation);
+  void roll_back_creation_unlocked(slot::Scope scope, slot::SessionId session,
+                                   const SlotCreationId& creation) REQUIRES(mutex_);
+  void resolve_inherited_creations_unlocked() REQUIRES(mutex_);
   void remove_settled_markers();
   void end_owner_sessions_unlocked(const slot::SlotSet::Map& previous_slots) REQUIRES(mutex_);
   bool wait_for_release(const slot::Result& result, bool is_unlimited);
@@ -403,6 +404,7 @@ class SlotService final : private slot::Environment {
   runtime::WaitQueue state_changed_ GUARDED_BY(mutex_);
   std::set<int32_t> temporary_slot_owners_ GUARDED_BY(mutex_);
   // Rollbacks that are applied, and whose markers still exist.
+  std::vector<SlotCreationId> inherited_creations_ GUARDED_BY(mutex_);  // Marked at startup.
   std::vector<SlotCreationId> settled_creations_ GUARDED_BY(mutex_);
   std::map<NodeId, TimePoint> unreachable_since_ GUARDED_BY(mutex_);
   TimePoint available_since_ GUARDED_BY(mutex_);  // The end of the last outage.

@@ -494,6 +494,9 @@ class Replicator::Implementation final : private consensus::Environment {
     if (consensus_.get_conflict() && catch_up_lsn_ != kInvalidLsn) {
       listener_.on_reopen_required();
     }
+    if (consensus_.is_recovering()) {
+      was_disk_outdated_ = true;
+    }
     catch_up_lsn_.store(consensus_.get_catch_up_lsn(), std::memory_order_release);
     is_reseeding_ = receiver_.is_reseeding();
     advance_peer_hold();
@@ -661,6 +664,7 @@ class Replicator::Implementation final : private consensus::Environment {
   // Published to other threads.
   runtime::Watermark commit_watermark_;
   std::atomic<Lsn> catch_up_lsn_ = kInvalidLsn;
+  std::atomic<bool> was_disk_outdated_ = false;
   std::atomic<bool> is_reseeding_ = false;
   std::atomic<bool> is_non_voter_ = false;
   std::atomic<Lsn> oldest_lsn_ = kMaxLsn;
@@ -726,6 +730,8 @@ std::optional<Lsn> Replicator::get_catch_up_lsn() const {
   const Lsn lsn = implementation_->catch_up_lsn_;
   return lsn == kInvalidLsn ? std::nullopt : std::optional(lsn);
 }
+
+bool Replicator::was_disk_outdated() const { return implementation_->was_disk_outdated_; }
 
 bool Replicator::has_lease() const {
   return get_monotonic_time() < implementation_->lease_expiry_.load();

@@ -40,6 +40,9 @@ class Replicator {
   // it learned from a primary, possibly itself, since it started. nullopt until then. Lock-free.
   std::optional<Lsn> get_catch_up_lsn() const;
 
+  // Returns true if the node has found its disk empty or outdated since it started. Lock-free.
+  bool was_disk_outdated() const;
+
   // Returns true if this node is the primary and no other can have been elected. Lock-free.
   bool has_lease() const;
 

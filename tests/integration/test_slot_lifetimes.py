@@ -1,7 +1,9 @@
 """A failed creation leaves no slot, and a temporary slot lives as long as its session."""
 
 import contextlib
+import shutil
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from relay_support import RawSession, read_sql_states
@@ -66,6 +68,33 @@ def test_answered_creation_survives_a_kill(source_node):
     source_node.kill()
     source_node.start()
     assert list_settled_slots(source_node) == {"orders"}
+
+
+@pytest.mark.parametrize("has_witness", [True, False])
+def test_answered_creation_survives_an_older_copy_of_its_node(start_cluster, tmp_path, has_witness):
+    cluster = start_cluster(3)
+    primary, node = cluster.get_primary(), cluster.get_standbys()[0]
+    create_slot(primary, "source")
+    with ThreadPoolExecutor() as executor:
+        with hold_injection_point(node, "creation_after_persist") as wait_for_hits:
+            creation = executor.submit(node.execute, CREATE)
+            wait_for_hits()
+            node.pause()
+            shutil.copytree(node.directory, tmp_path / "copy")
+            node.resume()
+        creation.result()
+    primary.execute("CREATE TABLE later ()")
+    cluster.wait_for_replay()
+    node.kill()
+    shutil.rmtree(node.directory)
+    shutil.move(tmp_path / "copy", node.directory)
+    assert list_markers(node)
+    if not has_witness:
+        node.remove_witness()
+    node.start()
+    cluster.wait_for_recovery()
+    wait_until(lambda: not list_markers(node), "the removal of the marker")
+    assert list_settled_slots(primary) == {"orders"}
 
 
 def test_creation_without_a_quorum_is_undone_after_a_restart(start_cluster, stack):
