@@ -24,6 +24,8 @@ def parse_options():
         add_count_option(command, "--rate", rate, "their transactions/s, or 0 for no limit", 0)
         command.add_argument("--extended", action=argparse.BooleanOptionalAction, default=False,
                              help="add DDL, large transactions, foreign keys and member lists")
+        command.add_argument("--inventory", action="store_true",
+                             help="add reservations, and strict consumers of backfills and shards")
 
     def add_local_command(name, function, count=None, **load):
         command = add_command(name, function)
@@ -45,6 +47,7 @@ def parse_options():
         metavar="KIND:TARGET", help="inject this fault instead of random ones (repeatable)")
     random.add_argument("--zones", action="store_true",
                         help="put the nodes in three zones, and add zone faults and gray failures")
+    add_count_option(random, "--faults-per-cluster", 25, "the faults before a new cluster starts")
     soak_command = add_local_command("soak", soak.run_soak)
     soak_command.set_defaults(extended=True)
     add_count_option(soak_command, "--seconds", 7200, "the time after which no round begins", 0)
@@ -96,6 +99,8 @@ def main():
     options = parse_options()
     if "binary" in options:
         enter_private_namespaces()
+        if options.inventory:  # Only the testing build has this point.
+            os.environ["WALSHIFT_HELD_POINT"] = "backfill_small_chunks"
     # Bypasses Debian's Perl wrapper, which would double the cost of a session's reconnection.
     os.environ["PATH"] = f"{DEBIAN_BINARY_DIRECTORY}:{os.environ['PATH']}"
     options.function(options)

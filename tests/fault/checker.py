@@ -9,8 +9,9 @@ from harness.server import format_lsn
 from tests.fault.datasets.checker import check_datasets
 from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, DatasetChange, Drop,
                                  Fault, FinalState, IndexBuild, LeadershipChange, LevelCheck,
-                                 Listing, RacingInsert, Read, Stream, Transfer, Violation,
-                                 ZoneConfinement)
+                                 Listing, RacingInsert, Read, ReplicaStream, ReplicatedWrite,
+                                 Stream, Transfer, Violation, ZoneConfinement)
+from tests.fault.inventory.checker import check_inventory
 from tests.fault.member_lists import check_member_lists
 
 # Faults that part no node from another.
@@ -35,7 +36,7 @@ def find_violations(history):
         checker.check_streams(), checker.check_slot_contents(), checker.check_stream_errors(),
         checker.check_listings(), checker.check_levels(), checker.check_sqlstates(),
         checker.check_polls(), checker.check_undone_creations(), checker.check_zones(),
-        check_datasets(history), check_member_lists(history)))
+        check_datasets(history), check_inventory(history), check_member_lists(history)))
 
 
 def count_operations(history):
@@ -295,19 +296,20 @@ class Checker:
             case "42P07" | "42704" | "55006" if kind is IndexBuild:
                 return self._has_concurrent_build(operation)
             case "42704" | "55006":  # See also check_stream_errors and check_polls.
-                return kind in (Stream, Drop)
+                return kind in (Stream, ReplicaStream, Drop)
             case "57014":
                 return kind is Creation and operation.has_timeout
             case "40001" if "concurrent update" in message:
                 return kind is Transfer and operation.is_repeatable_read
             case "40001" if "concurrent schema change" in message:
-                return kind in (DatasetChange, IndexBuild, RacingInsert)
-            case "55000" if kind is Stream and operation.is_slot_invalidated():
-                return True  # See check_stream_errors.
+                return kind in (DatasetChange, IndexBuild, RacingInsert, ReplicatedWrite)
+            case "55000" if kind in (Stream, ReplicaStream) and operation.is_slot_invalidated():
+                return True  # See check_stream_errors and check_replica_errors.
             case "40001" | "55000" if is_local_creation and not operation.is_on_primary:
                 return True  # The primary is lean, or an off record follows.
             case "55000":
-                return (kind is Stream or is_local_creation) and self._is_disrupted(operation)
+                return ((kind in (Stream, ReplicaStream) or is_local_creation)
+                        and self._is_disrupted(operation))
             case "08006" | "08007" | "25006" | "40001" | "57P01" | "57P03":
                 return self._is_disrupted(operation)
             case "53100":

@@ -364,6 +364,23 @@ def flip_bits(trial, targets, patterns):
 
 
 @contextlib.contextmanager
+def invert_extent(trial, targets):
+    """Damages more of a table file than its parity restores, so its keys must come from peers."""
+    [node] = targets
+    node.execute("CHECKPOINT")
+    with kill_processes(trial, targets):
+        paths = sorted(node.directory.glob("store/*.sst"))
+        [path] = trial.random.choices(paths, [path.stat().st_size for path in paths])
+        contents = bytearray(path.read_bytes())
+        extent = slice(offset := trial.random.randrange(len(contents) * 3 // 4),
+                       offset + len(contents) // 8)
+        contents[extent] = contents[extent].translate(bytes(reversed(range(256))))
+        path.write_bytes(contents)
+        node.record_damage([path])
+        yield
+
+
+@contextlib.contextmanager
 def scan_after_fault(trial, targets, inject):
     """Undetected corruption would accumulate until no node has an intact copy.
 
@@ -507,6 +524,7 @@ FAULTS = {
     "rollback": (roll_back_directory, ROLES),
     "flip_wal": (bind(flip_bits, patterns=["wal/*.wal"]), ROLES),
     "flip_store": (bind(flip_bits, patterns=["store/*.sst", "store/MANIFEST-*"]), ROLES),
+    "flip_extent": (invert_extent, []),
     "flip_metadata": (bind(flip_bits, patterns=["control", "vote", "local_slots", "wal/terms",
                                                 "store/CURRENT"]), ROLES),
     "rollback_quorum": (roll_back_quorum, ROLES),
@@ -526,7 +544,8 @@ FAULT_NAMES = [f"{kind}:{target}" for kind, (_, targets) in FAULTS.items() for t
 # Not drawn at random, so that each seed keeps its sequence of faults.
 IMPAIRING_KINDS = ["mtu_black_hole", "long_round_trip", "starvation"]
 EXPLICIT_FAULT_NAMES = [f"{kind}:{role}" for role in ROLES
-                        for kind in ("hung_disk", "flip_store_and_outage", *IMPAIRING_KINDS)]
+                        for kind in ("hung_disk", "flip_store_and_outage", "flip_extent",
+                                     *IMPAIRING_KINDS)]
 ZONE_FAULT_NAMES = [f"{kind}:zone_{zone}" for zone in sorted(set(ZONES))
                     for kind in ("kill", "pause", "partition", "outgoing_partition",
                                  "incoming_partition", "loss", "delay", "zone_loss",
@@ -536,7 +555,8 @@ ZONE_FAULT_NAMES += ["kill_after_demotion:primary", *(
     for kind in (*IMPAIRING_KINDS, "hung_disk", "cut_clients"))]
 DISK_REPLACING_KINDS = {"interrupted_reseed", "wipe", "rollback", "flip_wal", "flip_store",
                         "flip_metadata", "rejoin", "rollback_quorum", "missing_file", "zone_loss",
-                        "flip_wal_and_outage", "flip_store_and_outage", "missing_file_and_outage"}
+                        "flip_wal_and_outage", "flip_store_and_outage", "missing_file_and_outage",
+                        "flip_extent"}
 RESTARTING_KINDS = {"kill", "stop", "interrupted_election", "failed_sync", "kill_after_demotion",
                     *DISK_REPLACING_KINDS,
                     *(kind for kind in FAULTS if kind.startswith("full_disk_"))}

@@ -209,6 +209,59 @@ class RacingInsert(Operation):
 
 
 @dataclass(kw_only=True)
+class Movement(Operation):
+    """A transaction that adds `amount` to the reservable quantity of an item."""
+
+    id: int
+    item: int
+    amount: int
+    # When COMMIT was sent, or None if it was not.
+    commit_time: float | None = None
+
+
+@dataclass(kw_only=True)
+class StockRead(Operation):
+    """One statement's (item, quantity, movement_count, movement ids) rows."""
+
+    rows: list = field(default_factory=list)
+    # The open transaction that contains the read, after its update.
+    movement_id: int | None = None
+    is_final: bool = False
+
+
+@dataclass(kw_only=True)
+class ReplicatedWrite(Operation):
+    """A statement of tests.integration.backfill_load."""
+
+
+@dataclass(kw_only=True)
+class ReplicaStream(Operation):
+    """One stream or SQL function call of a backfill slot."""
+
+    slot: str
+    requested_lsn: int = 0
+    # The (end LSN, xid, checksum of the messages and their LSNs) of each transaction.
+    transactions: list = field(default_factory=list, repr=False)
+    # The change that did not fit the consumer's rows, after which it gives up.
+    mismatch: str | None = None
+
+    is_slot_invalidated = Stream.is_slot_invalidated
+
+
+@dataclass(kw_only=True)
+class ReplicaComparison(Operation):
+    """A consumer has finished its backfill, and has all that committed before start_time."""
+
+    slot: str
+    # The (table, row) pairs that only the consumer has, and that only the primary has.
+    extra_rows: list = field(default_factory=list)
+    missing_rows: list = field(default_factory=list)
+    # The consumer's (item, quantity, movement_count) rows, and the items of its shard.
+    stock_rows: list = field(default_factory=list, repr=False)
+    items: list = field(default_factory=list, repr=False)
+
+
+@dataclass(kw_only=True)
 class MemberList(Operation):
     """The (id, name, state) rows of walshift_members."""
 

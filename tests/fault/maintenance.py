@@ -47,8 +47,8 @@ def run_operations(cluster, dsns, options, operations):
     """Calls the named `operations` under load. Returns the history and the order commits."""
     if options.sessions:
         load_schema(cluster.get_primary(), PARCEL_COUNT)
-    with Workload(dsns, cluster.directory, consumer_count=4,
-                  is_extended=options.extended) as workload:
+    with Workload(dsns, cluster.directory, consumer_count=4, is_extended=options.extended,
+                  has_inventory=options.inventory) as workload:
         with OrderLoad(dsns, cluster.directory, options.sessions, options.rate) as order_load:
             def wait_for_clients():
                 start_time = time.monotonic()

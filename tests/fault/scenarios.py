@@ -20,18 +20,16 @@ from tests.fault.testbed import MIB
 from tests.fault.trial import check_history, run_trial
 from tests.fault.workload import Workload
 
-FAULTS_PER_TRIAL = 25
-
 
 def run_random_faults(options):
-    """Injects random faults while the mode switches, with a new cluster and seed for every 25."""
-    count = len(options.fault) or options.count
-    for seed, offset in enumerate(range(0, count, FAULTS_PER_TRIAL), options.seed):
+    """Injects random faults while the mode switches, with a new seed for each cluster."""
+    count, trial_size = len(options.fault) or options.count, options.faults_per_cluster
+    for seed, offset in enumerate(range(0, count, trial_size), options.seed):
         print_progress(f"Seed {seed}")
         generator = random.Random(seed)
-        names = (options.fault[offset:offset + FAULTS_PER_TRIAL]
+        names = (options.fault[offset:offset + trial_size]
                  or generator.sample(FAULT_NAMES + ZONE_FAULT_NAMES * options.zones,
-                                     FAULTS_PER_TRIAL)[:count - offset])
+                                     trial_size)[:count - offset])
         with run_trial(options, seed, settings={"max_wal_size": "32MB"},
                        disk_size=1024 * MIB, has_zones=options.zones) as trial:
             for name in names:
@@ -116,7 +114,8 @@ def record_history(options):
     if options.sessions:
         load_schema(Server("primary", format_multi_host_dsn(options.dsn)), PARCEL_COUNT)
     with Workload(options.dsn, directory, options.consumers, is_extended=options.extended,
-                  added_nodes=options.added_node, removed_nodes=options.removed_node) as workload:
+                  added_nodes=options.added_node, removed_nodes=options.removed_node,
+                  has_inventory=options.inventory) as workload:
         workload.history.append(Fault(name="replacement", nodes=options.replaced_node,
                                       end_time=math.inf, is_disk_replaced=True))
         with OrderLoad(options.dsn, directory, options.sessions, options.rate) as order_load:

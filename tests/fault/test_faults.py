@@ -43,6 +43,12 @@ def test_ddl_large_transactions_and_foreign_keys_survive_faults(walshift_binary)
                  *(f"--fault={name}" for name in names.split()))
 
 
+def test_reservations_backfills_and_shards_survive_faults(walshift_binary):
+    names = "kill:primary switchover:standby flip_extent:standby"
+    run_scenario(walshift_binary, "random", "--inventory", "--max-seconds=3",
+                 *(f"--fault={name}" for name in names.split()))
+
+
 def test_short_soak_reuses_its_cluster_and_fails_only_for_lack_of_samples(walshift_binary):
     with pytest.raises(subprocess.CalledProcessError) as failure:
         run_scenario(walshift_binary, "soak", "--seconds=0", "--round-seconds=0", "--max-seconds=1",

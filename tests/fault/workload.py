@@ -14,6 +14,7 @@ from tests.fault import member_lists, slot_clients, table_clients
 from tests.fault.datasets import clients as dataset_clients
 from tests.fault.datasets.consumer import DatasetConsumer
 from tests.fault.history import HistoryWriter
+from tests.fault.inventory import replicas, reservations
 from tests.fault.session import RETRY_INTERVAL, Session, ignore_database_errors
 
 WRITERS_PER_NODE = 6
@@ -30,10 +31,11 @@ class Workload:
     tests.fault.datasets and tests.fault.member_lists. `added_nodes` are the indexes of the nodes
     that are not members at the start, and `removed_nodes` of those that are not at the end.
     `gateway` adds writers and readers behind that Gateway, which is killed at random times.
+    `has_inventory` adds the clients of tests.fault.inventory.
     """
 
     def __init__(self, dsns, output_directory, consumer_count=0, slowdown=1, is_extended=False,
-                 added_nodes=(), removed_nodes=(), gateway=None):
+                 added_nodes=(), removed_nodes=(), gateway=None, has_inventory=False):
         self.dsns = dsns
         self._gateway = gateway
         self.output_directory = output_directory
@@ -43,6 +45,7 @@ class Workload:
         self.consumer_types = [slot_clients.Consumer] + [DatasetConsumer] * is_extended
         self._member_nodes = [node for node in range(len(dsns)) if node not in added_nodes]
         self._is_extended = is_extended
+        self._has_inventory = has_inventory
         self._switches_modes = consumer_count == 0
         self._consumer_names = [f"continuous{index}" for index in range(consumer_count or 0)]
         self._slots = [slot_clients.SLOT_PREFIX + name for name in self._consumer_names]
@@ -58,6 +61,8 @@ class Workload:
             session.execute(table_clients.SCHEMA)
             if self._is_extended:
                 session.execute(dataset_clients.SCHEMA)
+            if self._has_inventory:
+                session.execute(f"{reservations.SCHEMA}; {replicas.SCHEMA}")
         self._wait_for_replay()
         for node in range(len(self.dsns)):
             self._start_process("writers", Workload._run_table_clients, node)
@@ -67,6 +72,10 @@ class Workload:
         if self._gateway:
             self._start_process("writers", Workload._run_gateway)
             self._start_process("writers", Workload._run_table_clients, None)
+        if self._has_inventory:
+            for node in [*range(len(self.dsns))] + [None] * bool(self._gateway):
+                self._start_process("writers", Workload._run_clients, node, reservations.CLIENTS)
+            self._start_process("consumers", replicas.run_rounds)
         for index, name in enumerate(self._consumer_names):
             self._start_process("consumers", slot_clients.run_continuous_consumer,
                                 index % len(self.dsns), name)
@@ -135,6 +144,8 @@ class Workload:
         if self._is_extended:
             self._run_on_each_node(dataset_clients.read_final_datasets)
             self._run_on_each_node(member_lists.read_final_members)
+        if self._has_inventory:
+            self._run_on_each_node(reservations.read_final_stock)
 
     def try_on_node(self, node, function):
         """Calls `function` with a new session. Returns False after a database error."""

@@ -130,6 +130,10 @@ class StrictConsumer:
         self._tables[table] = {key: rows for key, rows in self._tables[table].items()
                                if key in keys}
 
+    def list_rows(self, table, column_names):
+        return [tuple(map(row.get, column_names))
+                for rows in self._tables[table].values() for row in rows]
+
     def is_inside_transaction(self):
         return bool(self._events) and self._events[-1][1].kind != "C"
 
@@ -208,6 +212,5 @@ class StrictConsumer:
                 names = [column.name for column in cursor.description]
                 expected = [tuple(None if value is None else str(value) for value in row)
                             for row in cursor]
-            actual = [tuple(map(row.get, names))
-                      for rows in self._tables[table].values() for row in rows]
+            actual = self.list_rows(table, names)
             assert collections.Counter(actual) == collections.Counter(expected), table

@@ -11,39 +11,10 @@ import psycopg2
 
 from harness.server import format_lsn
 from harness.system import wait_until
+from tests.integration.backfill_load import SCHEMA, TABLES, draw_statement
 from tests.integration.strict_consumer import FORMATS, StrictConsumer
 
 SEED = int(os.environ.get("WALSHIFT_FIRST_SEED", 0))
-TABLES = ["items", "parts", "keyless"]
-SCHEMA = """
-    CREATE TABLE items (id int PRIMARY KEY, amount int, body text);
-    CREATE TABLE parts (id int PRIMARY KEY, amount int,
-                        item_id int REFERENCES items ON UPDATE CASCADE ON DELETE SET NULL);
-    CREATE TABLE keyless (amount int);
-    ALTER TABLE keyless REPLICA IDENTITY FULL;
-    INSERT INTO items SELECT 2 * n, n FROM generate_series(1, 300) n;
-    INSERT INTO parts SELECT id, id, id FROM items;
-    INSERT INTO keyless SELECT id / 4 FROM items;
-    CREATE PUBLICATION published FOR TABLE items, parts, keyless"""
-# By weight.
-STATEMENTS = {
-    "INSERT INTO items VALUES ({a}, {b}), ({b}, {a}) ON CONFLICT DO NOTHING": 40,
-    "INSERT INTO parts VALUES ({a}, {b}, NULL) ON CONFLICT DO NOTHING": 20,
-    "UPDATE items SET amount = {b} WHERE id BETWEEN {a} AND {a} + 20": 40,
-    "UPDATE items SET body = repeat(md5('{b}'), {b} % 200) || 'x' WHERE id = {a}": 40,
-    "UPDATE items SET id = {b} WHERE id = {a}": 60,
-    "UPDATE parts SET id = {b} WHERE id = {a}; DELETE FROM items WHERE id = {b}": 40,
-    "INSERT INTO keyless VALUES ({a} / 4), ({a} / 4); DELETE FROM keyless WHERE amount = {b}": 20,
-    "UPDATE keyless SET amount = {b} / 4 WHERE amount = {a} / 4": 20,
-    # It exceeds transaction_spill_threshold.
-    "UPDATE items SET amount = amount + 1; UPDATE parts SET amount = {a}": 3,
-    "ALTER TABLE parts ALTER amount TYPE bigint USING amount + 1": 1,
-    "ALTER TABLE parts DROP IF EXISTS added, ADD added int DEFAULT {a}": 1,
-    "ALTER TABLE keyless ALTER amount TYPE int USING amount % 150 + 1": 1,
-    "TRUNCATE keyless; INSERT INTO keyless SELECT id / 4 FROM items": 1,
-    "ALTER PUBLICATION published DROP TABLE parts; UPDATE parts SET amount = 0 WHERE id < {a};"
-    "ALTER PUBLICATION published ADD TABLE parts": 1,
-    "SELECT walshift_resync_table('{slot}', 'items')": 4}
 # Of a node's failure, or of a slot that its last session still holds.
 TRANSIENT_STATES = ("08", "57P", "55006", "40001")
 
@@ -59,11 +30,8 @@ def run_writer(endpoint, slot_names, is_stopping, generator, statement_counts):
         with (contextlib.suppress(psycopg.OperationalError, psycopg.errors.ReadOnlySqlTransaction),
               endpoint.connect() as connection):
             while not is_stopping.wait(0.005):
-                [statement] = generator.choices(list(STATEMENTS), list(STATEMENTS.values()))
                 with contextlib.suppress(psycopg.errors.UniqueViolation):
-                    connection.execute(statement.format(
-                        a=generator.randrange(600), b=generator.randrange(600, 0, -1),
-                        slot=generator.choice(slot_names)))
+                    connection.execute(draw_statement(generator, slot_names))
                 statement_counts.append(1)
 
 
