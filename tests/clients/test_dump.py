@@ -148,6 +148,7 @@ def test_pgcopydb_clones_the_database(source, target, postgres, postgres_binary_
         f"--target=postgres://postgres:{postgres.password}@127.0.0.1:{postgres.port}/target",
         env={**os.environ, "PATH": f"{postgres_binary_directory}:{os.environ['PATH']}",
              "XDG_DATA_HOME": str(tmp_path)},
+        errors="replace",  # Its log has contained bytes that are not UTF-8.
         start_new_session=True)  # After an error, pgcopydb signals its process group.
     assert read_rows(target) == read_rows(node)
     assert read_sequences(target) == read_sequences(postgres)

@@ -112,12 +112,12 @@ def test_moved_statement_checks_its_columns(proxy, gateway, stack, define, state
 
 def test_first_replication_command_is_not_repeated(shared_node, proxy, gateway, stack):
     connection = stack.enter_context(contextlib.closing(gateway.connect(replication="database")))
-    stack.callback(shared_node.execute, "SELECT pg_drop_replication_slot('feed')")
     proxy.drop_trigger = b"consistent_point"
     connection.pgconn.send_query(b"CREATE_REPLICATION_SLOT feed LOGICAL test_decoding")
     wait_until(lambda: proxy.drops_output, "the response")
     proxy.cut_link()
     assert connection.pgconn.get_result().error_field(DiagnosticField.SQLSTATE) == b"08007"
+    wait_until(lambda: not shared_node.execute("TABLE pg_replication_slots"), "the slot's removal")
 
 
 @pytest.mark.parametrize("call", [
