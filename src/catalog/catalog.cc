@@ -158,6 +158,7 @@ void Catalog::update_lookup_maps(Oid oid, bool is_present) {
     update_entry(relations_by_constraint_oid_, check.oid, {table});
   }
   for (const Trigger& trigger : table->triggers) {
+    update_entry(relations_by_constraint_oid_, trigger.oid, {table});
     if (trigger.constraint_oid != kInvalidOid) {
       update_entry(relations_by_constraint_oid_, trigger.constraint_oid, {table});
     }

@@ -124,7 +124,7 @@ class Catalog final : public types::EnumResolver {
   Relation find_storage_owner(StorageId storage_id) const;
 
   // Returns the table of a constraint, and for a PRIMARY KEY or UNIQUE constraint, its index.
-  Relation find_constraint_owner(Oid constraint_oid) const;
+  Relation find_constraint_owner(Oid constraint_oid) const;  // Also for the OID of a trigger.
 
   // Like find_table, for a result that outlives the catalog.
   TablePtr share_table(Oid oid) const;

@@ -157,6 +157,11 @@ std::string_view get_kind_name(RelationKind kind) {
   return {};
 }
 
+const Trigger* Table::find_trigger(Oid trigger_oid) const {
+  const auto match = std::ranges::find(triggers, trigger_oid, &Trigger::oid);
+  return match == triggers.end() ? nullptr : &*match;
+}
+
 const Trigger* Table::find_trigger(std::string_view trigger_name) const {
   const auto match = std::ranges::find(triggers, trigger_name, &Trigger::name);
   return match == triggers.end() ? nullptr : &*match;

@@ -255,6 +255,7 @@ struct Table {
   const Index* find_index(std::string_view index_name) const;
   const Index* find_replica_identity_index() const;
   const Trigger* find_trigger(std::string_view trigger_name) const;
+  const Trigger* find_trigger(Oid trigger_oid) const;
 
   // Returns the primary key, if any, followed by the secondary indexes.
   std::vector<const Index*> list_indexes() const;

@@ -114,6 +114,11 @@ class SessionContext {
   virtual RoutineRunner& get_routine_runner() {
     throw_unsupported("a user-defined function in a background task");
   }
+  // True under session_replication_role = replica, which selects other triggers and enforces no
+  // foreign keys.
+  bool is_replica() const { return is_replica_; }
+  void set_replica(bool is_replica) { is_replica_ = is_replica; }
+
   NestingState& get_nesting() { return nesting_; }
   const NestingState& get_nesting() const { return nesting_; }
 
@@ -135,6 +140,7 @@ class SessionContext {
   DeferredChecks deferred_checks_;
   std::vector<const TableReader*> table_readers_;
   Oid acting_owner_oid_ = kInvalidOid;
+  bool is_replica_ = false;
   NestingState nesting_;
 };
 

@@ -69,3 +69,13 @@ COMMENT ON FUNCTION list_labels IS 'all of them';
 CREATE TABLE a_parcel (code text DEFAULT next_code() CHECK (code <> next_code('X')));
 CREATE VIEW a_parcel_view AS SELECT next_code(code) FROM a_parcel;
 INSERT INTO a_parcel DEFAULT VALUES;
+
+CREATE FUNCTION shipping.mark_code() RETURNS trigger LANGUAGE plpgsql
+  AS $$ BEGIN NEW.code := NEW.code || tg_argv[0]; RETURN NEW; END $$;
+CREATE TRIGGER "Mark" BEFORE INSERT OR UPDATE OF code ON a_parcel FOR EACH ROW
+  WHEN (NEW.code <> next_code('Y')) EXECUTE FUNCTION shipping.mark_code('!');
+CREATE CONSTRAINT TRIGGER late AFTER DELETE ON a_parcel INITIALLY DEFERRED FOR EACH ROW
+  EXECUTE FUNCTION shipping.mark_code();
+ALTER TABLE a_parcel ENABLE REPLICA TRIGGER late;
+COMMENT ON TRIGGER "Mark" ON a_parcel IS 'not again in a restore';
+INSERT INTO a_parcel DEFAULT VALUES;

@@ -42,6 +42,7 @@ CreateStmt: CREATE TABLE created (id int)
 CreateStmt: CREATE TABLE shop.created (id int)
 CreateSubscriptionStmt: CREATE SUBSCRIPTION s CONNECTION '' PUBLICATION p WITH (connect = false)
 CreateTableAsStmt: CREATE TABLE created AS SELECT 1
+CreateTrigStmt: CREATE TRIGGER created AFTER INSERT ON shop.orders EXECUTE FUNCTION shop.stamp()
 DeclareCursorStmt: DECLARE orders CURSOR FOR TABLE shop.orders; FETCH orders
 DeleteStmt: DELETE FROM shop.orders
 DropRoleStmt: DROP ROLE reader

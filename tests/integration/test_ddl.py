@@ -63,7 +63,6 @@ def test_unsupported_clause_is_refused(connection, statement):
 
 
 @pytest.mark.parametrize("construct, statement", [
-    ("CREATE TRIGGER", "{} t BEFORE INSERT ON parent EXECUTE FUNCTION f()"),
     ("CREATE PROCEDURE", "{} p() LANGUAGE sql AS 'SELECT 1'"),
     ("CALL", "{} p()"),
     ("CREATE EXTENSION", "{} hstore"),

@@ -135,6 +135,15 @@ def test_drop_waits_for_a_definition_that_calls_the_function(shared_node, connec
         assert drop.result() == "2BP01"
 
 
+def test_array_variables_count_against_the_memory_budget(start_cluster):
+    node = start_cluster(1, {"memory_budget": "256MB"}).nodes[0]
+    node.execute("""CREATE FUNCTION descend(depth int) RETURNS int LANGUAGE plpgsql AS $$
+        DECLARE numbers int[] := ARRAY(SELECT generate_series(1, 200000));
+        BEGIN RETURN CASE depth WHEN 0 THEN 0 ELSE descend(depth - 1) END; END $$""")
+    assert capture_sql_state(node, "SELECT descend(200)") == "53200"
+    assert node.fetch_value("SELECT descend(2)") == 0
+
+
 def test_function_cannot_consume_a_slot_but_can_process_its_rows(node):
     node.execute(SETUP)
     create_slot(node, "feed")

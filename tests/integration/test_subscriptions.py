@@ -709,3 +709,23 @@ def test_timeouts_of_the_publisher_are_replaced(start_publishers):
     assert link.read_applied_rows() == [(1, None)]
     link.publisher.execute("INSERT INTO items VALUES (2)")
     link.assert_equal_rows()
+
+
+def test_subscriber_fires_only_the_triggers_for_replicas(link):
+    link.subscriber.execute("""
+        CREATE TABLE details (line text);
+        CREATE OR REPLACE FUNCTION note_item() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+            INSERT INTO details VALUES (concat_ws('' '', tg_name, tg_op, NEW.body));
+            NEW.body := upper(NEW.body); RETURN NEW; END';
+        CREATE TRIGGER origin BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION note_item();
+        CREATE TRIGGER early BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION note_item();
+        CREATE CONSTRAINT TRIGGER late AFTER UPDATE OR DELETE ON items INITIALLY DEFERRED
+            FOR EACH ROW EXECUTE FUNCTION note_item();
+        ALTER TABLE items ENABLE REPLICA TRIGGER early, ENABLE ALWAYS TRIGGER late""")
+    link.publisher.execute("INSERT INTO items VALUES (1, 'a'), (2, 'b')")
+    link.subscribe("TABLE items")
+    assert link.read_applied_rows() == [(1, "A"), (2, "B")]
+    link.publisher.execute("UPDATE items SET body = 'c' WHERE id = 1; DELETE FROM items")
+    assert link.read_applied_rows("TABLE details ORDER BY 1") == [
+        ("early INSERT a",), ("early INSERT b",), ("late DELETE",), ("late DELETE",),
+        ("late UPDATE c",)]

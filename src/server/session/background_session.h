@@ -15,7 +15,9 @@ class BackgroundSession final : public sql::SessionContext {
       : engine_(engine),
         transaction_(
             database,
-            {.term = term, .index_evaluator = index_evaluator_.get(), .is_maintenance = true}) {}
+            {.term = term, .index_evaluator = index_evaluator_.get(), .is_maintenance = true}) {
+    set_replica(true);
+  }
 
   const sql::FunctionRegistry& get_functions() const override { return engine_.get_functions(); }
   const sql::VirtualTableRegistry& get_virtual_tables() const override {

@@ -49,6 +49,12 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
   settings_.set_default(Setting::kSessionAuthorization, status_.user_name);
   settings_.set_default_value(Setting::kRole, resolve_role(*get_node().get_database().get_catalog(),
                                                            settings_.get_text(Setting::kRole)));
+  if (const Setting setting = get_replication_role_setting();
+      settings_.get_session_source(setting) == "client") {
+    check_setting_privilege(
+        get_definition(setting).name,
+        sql::Authorizer(*get_node().get_database().get_catalog(), status_.user_oid).is_superuser());
+  }
   refresh_primary_term();
   if (get_node().get_replicator().has_lease()) {
     confirm_login();
@@ -205,7 +211,11 @@ void Session::import_settings(std::string_view bytes) {
     const std::string_view name = reader.read_string();
     const bool is_default = reader.read_fixed<bool>();
     const std::string text(reader.read_string());
-    if (!is_default) {
+    if (const Setting setting = get_replication_role_setting();
+        !is_default && server::find_setting(name) == setting) {
+      // The role that had the privilege to set it need not be the current one.
+      settings_.set_value(setting, settings_.parse_value(setting, text), /*is_local=*/false);
+    } else if (!is_default) {
       assign_setting(name, text, /*is_local=*/false);
     } else if (server::find_setting(name) == Setting::kRole) {
       settings_.set_default_value(Setting::kRole,
@@ -370,6 +380,7 @@ std::pair<std::string, std::optional<std::string>> Session::parse_default_settin
   const std::optional<std::string> text = get_assigned_text(*this, statement);
   if (text) {
     Settings().set_user_default(name, *text);
+    check_setting_privilege(name, is_superuser());
   }
   return {is_custom_setting_name(name) ? types::convert_to_lower(name)
                                        : std::string(get_definition(resolve_setting(name)).name),
@@ -397,6 +408,9 @@ void Session::assign_setting(std::string_view name, std::optional<std::string_vi
   if (setting == Setting::kRole && get_nesting().definer_depth > 0) {
     throw Error(sql_state::kInsufficientPrivilege,
                 "cannot set parameter \"role\" within security-definer function");
+  }
+  if (text && setting == get_replication_role_setting()) {
+    check_setting_privilege(name, is_superuser());
   }
   const bool is_transaction_setting =
       get_definition(setting).context == SettingContext::kTransaction;
@@ -451,6 +465,7 @@ void Session::apply_settings() {
       settings_.get_text(Setting::kDateStyle),
       {.interval =
            static_cast<types::IntervalStyle>(settings_.get_number(Setting::kIntervalStyle))});
+  set_replica(settings_.get_text(get_replication_role_setting()) == "replica");
   transaction_block_.apply_lock_timeout();
   const LockGuard lock(status_.mutex);
   status_.application_name = settings_.get_text(Setting::kApplicationName);

@@ -187,7 +187,7 @@ void TransactionBlock::commit() {
     end_transaction(is_committed);
   };
   session_.get_statements().prepare_commit();
-  if (!session_.get_deferred_checks().violations.empty()) {
+  if (!session_.get_deferred_checks().is_empty()) {
     run_deferred_checks();
   }
   session_.get_request_memory().reserve_for_commit();

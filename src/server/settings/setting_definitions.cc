@@ -194,6 +194,9 @@ constexpr SettingDefinition kDefinitions[] = {
     {"server_encoding", kInternal, kString, "UTF8", "Encoding of the database."},
     {"server_version", kInternal, kString, "18.0", "Compatible PostgreSQL version."},
     {"server_version_num", kInternal, kInteger, "180000", "server_version as an integer."},
+    {"session_replication_role", kUser, kEnum, "origin",
+     "Selects the triggers that fire; replica also turns off foreign keys.",
+     "origin,replica,local"},
     {"standard_conforming_strings", kUser, kBoolean, "on",
      "Whether a backslash in a string is literal.", "", 1},
     {"synchronize_seqscans", kUser, kBoolean, "off", "No effect: a scan starts at the first row."},
@@ -240,6 +243,18 @@ std::vector<std::string> parse_search_path(std::string_view text) {
   text = types::trim_spaces(text);
   return text.empty() || text == "\"\"" ? std::vector<std::string>()
                                         : types::split_identifiers(text, ',');
+}
+
+Setting get_replication_role_setting() {
+  static const Setting kSetting = resolve_setting("session_replication_role");
+  return kSetting;
+}
+
+void check_setting_privilege(std::string_view name, bool is_superuser) {
+  if (!is_superuser && find_setting(name) == get_replication_role_setting()) {
+    throw Error(sql_state::kInsufficientPrivilege, "permission denied to set parameter \"{}\"",
+                name);
+  }
 }
 
 std::span<const Setting> get_reported_settings() {

@@ -109,6 +109,11 @@ inline bool is_superuser_only(Setting setting) {
          setting == Setting::kSslKeyFile || setting == Setting::kWalArchiveDirectory;
 }
 
+Setting get_replication_role_setting();
+
+// Throws 42501 if only a superuser may set `name`, unless `is_superuser`.
+void check_setting_privilege(std::string_view name, bool is_superuser);
+
 // Names are case-insensitive.
 std::optional<Setting> find_setting(std::string_view name);
 

@@ -127,6 +127,7 @@ void TableApplier::insert_row(SourceRow row) {
     execution_.get_parameters()[index] = parse_field(row, index);
   }
   writer_.execute_insert(insert_, {});
+  fire_after_triggers();
 }
 
 bool TableApplier::update_row(SourceRow old_row, SourceRow new_row) {
@@ -141,6 +142,7 @@ bool TableApplier::update_row(SourceRow old_row, SourceRow new_row) {
                             : parse_field(new_row, index);
   }
   writer_.update_row(*row, assignments_);
+  fire_after_triggers();
   return true;
 }
 
@@ -148,8 +150,18 @@ bool TableApplier::delete_row(SourceRow old_row) {
   const auto row = lock_row(old_row, catalog::RowOperation::kDelete);
   if (row) {
     writer_.delete_row(*row);
+    fire_after_triggers();
   }
   return row.has_value();
+}
+
+// As in PostgreSQL, only row triggers fire, if they are enabled for replicas. None stays deferred.
+void TableApplier::fire_after_triggers() {
+  if (const auto& triggers = writer_.get_triggers()) {
+    triggers->fire_queued_triggers();
+    sql::fire_deferred_triggers(session_, /*is_commit=*/true);
+    session_.get_deferred_checks() = {};
+  }
 }
 
 bool TableApplier::matches_identity(const types::Row& values) const {

@@ -48,6 +48,7 @@ class TableApplier {
 
  private:
   void choose_index();
+  void fire_after_triggers();
   types::Value parse_field(SourceRow row, size_t index) const;
   std::optional<transaction::LockedRow> lock_row(SourceRow old_row,
                                                  catalog::RowOperation operation);

@@ -86,6 +86,21 @@ StandaloneExpression bind_table_expression(const Node& expression, const catalog
   return result;
 }
 
+StandaloneExpression bind_trigger_condition(const Node& condition, const catalog::Table& table,
+                                            const BindEnvironment& environment) {
+  BindState state{.environment = environment, .is_session_independent = !environment.time_zone};
+  Scope scope(state);
+  for (const char* name : {"old", "new"}) {
+    VariableRange row;
+    scope.add_relation({.name = name, .columns = allocate_table_row(table, row, scope)});
+  }
+  return {.expression = *bind_clause(
+              condition, {.name = "trigger WHEN conditions", .allows_subqueries = false}, scope,
+              types::kBool),
+          .variable_types = std::move(state.variable_types),
+          .routines = std::move(state.routines)};
+}
+
 std::vector<Oid> list_called_routines(const std::string& text, const catalog::Table& table,
                                       const BindEnvironment& environment) {
   std::vector<Oid> oids;
@@ -94,9 +109,12 @@ std::vector<Oid> list_called_routines(const std::string& text, const catalog::Ta
     return oids;
   }
   if (const auto tree = parse_expression(text); has_qualified_call(*tree)) {
-    for (const catalog::RoutinePtr& routine :
-         bind_table_expression(*tree, table, types::kUnknown, "stored expressions", environment)
-             .routines) {
+    const StandaloneExpression bound =
+        std::ranges::count(table.triggers, text, &catalog::Trigger::condition) > 0
+            ? bind_trigger_condition(*tree, table, environment)
+            : bind_table_expression(*tree, table, types::kUnknown, "stored expressions",
+                                    environment);
+    for (const catalog::RoutinePtr& routine : bound.routines) {
       oids.push_back(routine->oid);
     }
   }

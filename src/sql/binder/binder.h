@@ -66,6 +66,10 @@ struct StandaloneExpression {
 StandaloneExpression bind_default_expression(const Node& expression, const catalog::Column& column,
                                              const BindEnvironment& environment);
 
+// Binds the WHEN clause of a trigger, on the rows old and new. The result has no `columns`.
+StandaloneExpression bind_trigger_condition(const Node& condition, const catalog::Table& table,
+                                            const BindEnvironment& environment);
+
 // Binds a CHECK, row filter or USING expression, converted to `type` as in an assignment. kUnknown
 // keeps its own type. Variable i is table.columns[i]. `clause_name` appears in errors, for example
 // "check constraints".

@@ -108,12 +108,19 @@ class Deparser {
 
   std::string format_column(const Node& node) const {
     const Node& field = node["fields"].at(node["fields"].size() - 1);
+    const std::string qualifier =
+        renaming_.keeps_qualifiers && node["fields"].size() == 2
+            ? types::quote_identifier(node["fields"].at(0).get_string()) + '.'
+            : "";
     if (!field.has_type("String")) {
-      throw_unsupported("* in a stored expression");
+      if (qualifier.empty()) {
+        throw_unsupported("* in a stored expression");
+      }
+      return qualifier + '*';
     }
     const std::string_view name = field.get_string();
-    return types::quote_identifier(name == renaming_.old_column_name ? renaming_.new_column_name
-                                                                     : name);
+    return qualifier + types::quote_identifier(
+                           name == renaming_.old_column_name ? renaming_.new_column_name : name);
   }
 
   std::string format_operator(const Node& node) const {

@@ -13,6 +13,7 @@ struct Renaming {
   // If set, these casts are written too.
   const ImplicitCasts* added_casts = nullptr;
   std::span<const Node* const> c_collated_nodes;  // These get COLLATE "C".
+  bool keeps_qualifiers = false;  // For a trigger's condition, the only stored text that has any.
 };
 
 // Returns SQL text that parse_expression reads back as `expression`, with unqualified column

@@ -103,6 +103,18 @@ std::string display_expressions(std::string_view text, const catalog::Table* tab
   });
 }
 
+std::string display_trigger_condition(std::string_view text, const catalog::Table& table,
+                                      const DisplayOptions& options) {
+  return print_definition(text, nullptr, options, [&](Printer& printer, Scope& scope) {
+    for (const char* name : {"old", "new"}) {
+      VariableRange row;
+      scope.add_relation({.name = name, .columns = allocate_table_row(table, row, scope)});
+    }
+    printer.qualify_columns();
+    return printer.print_typed(*parse_expression(text), types::kBool).text;
+  });
+}
+
 std::string display_index_key(std::string_view text, const catalog::Table& table,
                               const DisplayOptions& options) {
   return print_definition(fmt::format("({})", text), &table, options,

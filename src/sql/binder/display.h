@@ -19,6 +19,9 @@ struct DisplayOptions {
 std::string display_expressions(std::string_view text, const catalog::Table* table,
                                 const DisplayOptions& options);
 
+std::string display_trigger_condition(std::string_view text, const catalog::Table& table,
+                                      const DisplayOptions& options);
+
 // Adds parentheses unless the expression has the form of a function call.
 std::string display_index_key(std::string_view text, const catalog::Table& table,
                               const DisplayOptions& options);

@@ -261,6 +261,15 @@ Fragment Printer::make_boolean_operation(Form form, const Fragments& operands) c
           types::kBool, form};
 }
 
+void Printer::qualify_columns() {
+  qualifies_columns_ = true;
+  for (const ScopeRelation& relation : scope_->relations) {
+    for (const OutputColumn& column : relation.columns) {
+      labels_[column.expression.index] = {relation.name, column.name};
+    }
+  }
+}
+
 Fragment Printer::make_column(const OutputColumn& column) const {
   std::string text = types::quote_identifier(column.name);
   if (const auto label = labels_.find(column.expression.index);

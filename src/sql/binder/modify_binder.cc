@@ -88,7 +88,7 @@ void bind_new_row(ModifyTarget& target, const std::vector<Assignment>* assignmen
   row_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
   const ScopedValue is_stored(scope.state.is_stored_expression, true);
   const auto is_assigned = [&](size_t number) {
-    return assignments == nullptr ||
+    return assignments == nullptr || !table.triggers.empty() ||  // A trigger can set any column.
            std::ranges::count(*assignments, number - 1, &Assignment::column_index) > 0;
   };
   for (const Column& column : table.columns) {

@@ -60,6 +60,9 @@ class Printer {
   Fragment print_typed(const Node& node, types::Type literal_type = types::kText);
   std::string print_query(const Node& node, ResultColumns columns);
 
+  // Makes later calls print each column of the scope with the name of its relation.
+  void qualify_columns();
+
   // Converts the line breaks of a printed text.
   static std::string finish_text(std::string_view text);
 

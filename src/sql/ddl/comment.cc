@@ -3,6 +3,7 @@
 #include "sql/ddl/extension.h"
 #include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/trigger.h"
 #include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
@@ -34,7 +35,7 @@ Oid require_constraint(const catalog::Table& table, const std::string& name) {
   return key != table.foreign_keys.end() ? key->oid : table.find_index(name)->constraint_oid;
 }
 
-Target open_column_or_constraint(std::vector<std::string> names, bool is_column, Context& context) {
+Target open_table_part(std::vector<std::string> names, const std::string& kind, Context& context) {
   const std::string part_name = names.back();
   names.pop_back();
   if (names.empty()) {
@@ -51,8 +52,11 @@ Target open_column_or_constraint(std::vector<std::string> names, bool is_column,
            .open_relation(name, is_view ? RelationKind::kView : RelationKind::kTable,
                           kCommentLockMode)
            .table;
-  return is_column ? Target{table.oid, table.oid, require_column(table, part_name).number}
-                   : Target{table.oid, require_constraint(table, part_name)};
+  if (kind == "TRIGGER") {
+    return {table.oid, require_trigger(table, part_name).oid};
+  }
+  return kind == "COLUMN" ? Target{table.oid, table.oid, require_column(table, part_name).number}
+                          : Target{table.oid, require_constraint(table, part_name)};
 }
 
 Target open_target(const std::string& kind, const Node& name, Context& context) {
@@ -67,8 +71,8 @@ Target open_target(const std::string& kind, const Node& name, Context& context) 
     return sequence != nullptr ? Target{sequence->oid}
                                : Target{table->oid, index != nullptr ? index->oid : table->oid};
   }
-  if (kind == "COLUMN" || kind == "TABCONSTRAINT") {
-    return open_column_or_constraint(name.get_strings(), kind == "COLUMN", context);
+  if (kind == "COLUMN" || kind == "TABCONSTRAINT" || kind == "TRIGGER") {
+    return open_table_part(name.get_strings(), kind, context);
   }
   if (kind == "TYPE") {
     const auto* composite = open_composite_type(name["names"], kCommentLockMode, context);

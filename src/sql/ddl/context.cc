@@ -9,6 +9,7 @@
 #include "sql/ddl/stored_sql.h"
 #include "sql/ddl/unicode_migration.h"
 #include "sql/executor/enclosing_write.h"
+#include "sql/executor/triggers.h"
 #include "transaction/database.h"
 #include "types/identifier.h"
 #include "types/text.h"
@@ -117,12 +118,12 @@ void Context::check_table_not_in_use(const catalog::Table& table, std::string_vi
                 "cannot {} \"{}\" because it is being used by active queries in this session",
                 command, table.name);
   }
-  for (const auto& [table_oid, key_oid] : session_.get_deferred_checks().modes.pending_checks) {
-    if (table_oid == table.oid) {
-      throw Error(sql_state::kObjectInUse, "cannot {} \"{}\" because it has pending trigger events",
-                  command, table.name)
-          .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
-    }
+  if (has_deferred_trigger_events(session_, table.oid) ||
+      std::ranges::count(session_.get_deferred_checks().modes.pending_checks, table.oid,
+                         &std::pair<Oid, Oid>::first) > 0) {
+    throw Error(sql_state::kObjectInUse, "cannot {} \"{}\" because it has pending trigger events",
+                command, table.name)
+        .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
   }
 }
 

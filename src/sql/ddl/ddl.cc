@@ -12,6 +12,7 @@
 #include "sql/ddl/foreign_keys.h"
 #include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/trigger.h"
 #include "sql/ddl/vacuum.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
@@ -103,6 +104,7 @@ constexpr Handler kHandlers[] = {
     {"CreateSchemaStmt", execute_create_schema, "CREATE SCHEMA"},
     {"CreateSeqStmt", ddl::execute_create_sequence, "CREATE SEQUENCE"},
     {"CreateStmt", ddl::execute_create_table, "CREATE TABLE"},
+    {"CreateTrigStmt", ddl::execute_create_trigger, "CREATE TRIGGER"},
     {"DoStmt", ddl::execute_do, {}, RoutineRestriction::kNone},
     {"DropRoleStmt", ddl::execute_drop_role, "DROP ROLE"},
     {"CreateTableAsStmt", ddl::execute_create_table_as, "CREATE TABLE AS",

@@ -8,6 +8,7 @@
 #include "sql/ddl/routine.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/trigger.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/statement_name.h"
 
@@ -192,6 +193,8 @@ std::string execute_drop(const Node& statement, Context& context) {
               open_routine(object, LockMode::kAccessExclusive, context, is_missing_ok)) {
         drop_routine(*routine, is_cascade, context);
       }
+    } else if (kind == "TRIGGER") {
+      drop_trigger(object.get_strings(), is_missing_ok, context);
     } else if (kind == "SCHEMA") {
       drop_schema(object.get_string(), is_missing_ok, is_cascade, context);
     } else if (kind == "EXTENSION") {

@@ -211,8 +211,9 @@ void rename_enum(catalog::Enum type, const std::string& new_name, Context& conte
     if (const Table* locked_table = context.get_catalog().find_table(oid)) {
       Table table = *locked_table;
       for (std::string* expression : list_stored_expressions(table)) {
-        *expression = deparse_expression(*parse_expression(*expression), old_environment,
-                                         {.new_catalog = &context.get_catalog()});
+        *expression =
+            deparse_expression(*parse_expression(*expression), old_environment,
+                               {.new_catalog = &context.get_catalog(), .keeps_qualifiers = true});
       }
       context.put_object(std::move(table));
     }

@@ -104,6 +104,9 @@ std::vector<Oid> resolve_deferrable_keys(const Node& range_variable, bool is_def
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
       if (key != table->foreign_keys.end() && key->is_deferrable) {
         key_oids.push_back(key->oid);
+      } else if (const catalog::Trigger* trigger = table->find_trigger(name);
+                 trigger != nullptr && trigger->is_deferrable) {
+        key_oids.push_back(trigger->constraint_oid);
       } else if (is_deferred) {
         throw Error(sql_state::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
       }

@@ -50,6 +50,7 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "pg_stat_get_progress_info",
     "pg_stat_statements",
     "pg_stat_statements_reset",
+    "pg_trigger_depth",
     "pg_visible_in_snapshot",
     "sha224",
     "sha384",

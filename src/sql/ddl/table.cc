@@ -1,5 +1,7 @@
 #include <absl/algorithm/container.h>
 
+#include <deque>
+
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/column_options.h"
 #include "sql/ddl/composite_type.h"
@@ -9,7 +11,9 @@
 #include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/trigger.h"
 #include "sql/ddl/view.h"
+#include "sql/executor/triggers.h"
 #include "sql/parser/statement_name.h"
 
 namespace walshift::sql::ddl {
@@ -48,6 +52,8 @@ void apply_table_command(const Node& command, TableEditor& editor) {
     editor.validate_constraint(name);
   } else if (type == "AT_DropConstraint") {
     editor.drop_constraint(name, is_conditional, has_cascade(command));
+  } else if (is_trigger_command(command)) {
+    editor.set_trigger_state(command);
   } else if (type == "AT_ReplicaIdentity") {
     editor.set_replica_identity(definition);
   } else if (type == "AT_SetRelOptions" || type == "AT_ResetRelOptions") {
@@ -79,7 +85,8 @@ LockMode get_command_lock_mode(const Node& command) {
   if (absl::c_linear_search(kOnlineTypes, type) || is_column_option_command(command)) {
     return LockMode::kShareUpdateExclusive;
   }
-  return type == "AT_AddConstraint" && command["def"]["contype"].get_string() == "CONSTR_FOREIGN"
+  return is_trigger_command(command) || (type == "AT_AddConstraint" &&
+                                         command["def"]["contype"].get_string() == "CONSTR_FOREIGN")
              ? LockMode::kShareRowExclusive
              : LockMode::kAccessExclusive;
 }
@@ -273,6 +280,9 @@ std::string execute_rename(const Node& statement, Context& context) {
   const std::string& type = statement["renameType"].get_string();
   const std::string& old_name = statement["subname"].get_string();
   const std::string& new_name = statement["newname"].get_string();
+  if (type == "OBJECT_TRIGGER") {
+    return execute_rename_trigger(statement, context);
+  }
   if (type == "OBJECT_PUBLICATION") {
     rename_publication(statement["object"].get_string(), new_name, context);
     return "ALTER PUBLICATION";
@@ -349,9 +359,16 @@ std::string execute_truncate(const Node& statement, Context& context) {
   const transaction::Truncation truncation{lock_truncated_tables(statement, context),
                                            has_cascade(statement),
                                            statement["restart_seqs"].get_boolean()};
+  std::deque<TableTriggers> triggers;
+  for (const Oid oid : truncation.table_oids) {
+    context.get_authorizer().check_privilege(oid, privilege::kTruncate);  // For CASCADE.
+    triggers.emplace_back(context.get_catalog().share_table(oid), context.get_session());
+  }
+  for (TableTriggers& table_triggers : triggers) {
+    table_triggers.begin_statement(catalog::trigger_type::kTruncate);
+  }
   for (const Oid oid : truncation.table_oids) {
     catalog::Table table = *context.get_catalog().find_table(oid);
-    context.get_authorizer().check_privilege(oid, privilege::kTruncate);  // For CASCADE.
     context.check_table_not_in_use(table, "TRUNCATE");
     if (truncation.restarts_identity) {
       for (catalog::Sequence& sequence : open_owned_sequences(table.oid, 0, context)) {
@@ -365,6 +382,7 @@ std::string execute_truncate(const Node& statement, Context& context) {
     context.put_object(std::move(table));
   }
   context.get_transaction().get_schema_writer().log_truncation(truncation);
+  std::ranges::for_each(triggers, &TableTriggers::fire_queued_triggers);
   return "TRUNCATE TABLE";
 }
 

@@ -9,6 +9,7 @@
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
+#include "sql/ddl/trigger.h"
 #include "sql/ddl/vector_types.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
@@ -277,6 +278,14 @@ void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool 
     drop_column(dependent, /*is_missing_ok=*/false, is_cascade);
   }
   catalog::Column& column = get_mutable_column(name);
+  std::erase_if(table_.triggers, [&](const catalog::Trigger& trigger) {
+    const bool is_dependent = trigger_uses_column(trigger, column);
+    if (is_dependent) {
+      context_.require_cascade(is_cascade, fmt::format("column {} of table {}", name, table_.name),
+                               fmt::format("trigger {} on table {}", trigger.name, table_.name));
+    }
+    return is_dependent;
+  });
   column = {.name = fmt::format("........pg.dropped.{}........", number),
             .number = number,
             .type = column.type,
@@ -328,8 +337,9 @@ void TableEditor::rename_column(const std::string& old_name, const std::string& 
   }
   column.name = new_name;
   const auto rename_references = [&](std::string& expression) {
-    expression = deparse_expression(*parse_expression(expression), context_.make_bind_environment(),
-                                    {old_name, new_name});
+    expression = deparse_expression(
+        *parse_expression(expression), context_.make_bind_environment(),
+        {.old_column_name = old_name, .new_column_name = new_name, .keeps_qualifiers = true});
   };
   for (std::string* expression : list_stored_expressions(table_)) {
     rename_references(*expression);
@@ -419,6 +429,12 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   if (has_dependent_view(table_.oid, column.number, context_)) {
     throw Error(sql_state::kFeatureNotSupported,
                 "cannot alter type of a column used by a view or rule");
+  }
+  for (const catalog::Trigger& trigger : table_.triggers) {
+    if (trigger_uses_column(trigger, column)) {
+      throw Error(sql_state::kFeatureNotSupported,
+                  "cannot alter type of a column used in a trigger definition");
+    }
   }
   if (column.type != original_->get_column(column.number).type) {
     throw Error(sql_state::kFeatureNotSupported, "cannot alter type of column \"{}\" twice", name);

@@ -7,6 +7,7 @@
 #include "sql/binder/deparse.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
+#include "sql/ddl/trigger.h"
 #include "sql/ddl/vector_types.h"
 #include "sql/ddl/view.h"
 #include "sql/functions/object_names.h"
@@ -274,6 +275,9 @@ void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, b
       context_.check_table_not_in_use(*parent, "ALTER TABLE");
     }
   }
+  std::erase_if(table_.triggers, [&](const catalog::Trigger& trigger) {
+    return trigger.name == name && trigger.constraint_oid != kInvalidOid;
+  });
   std::erase_if(table_.foreign_keys,
                 [&](const catalog::ForeignKey& key) { return key.name == name; });
   if (table_.primary_key && table_.primary_key->name == name) {
@@ -300,6 +304,10 @@ void TableEditor::rename_constraint(const std::string& old_name, const std::stri
     throw Error(sql_state::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
                 old_name, table_.name);
   }
+  if (const catalog::Trigger* trigger = table_.find_trigger(old_name);
+      trigger != nullptr && trigger->constraint_oid != kInvalidOid) {
+    throw_unsupported("RENAME CONSTRAINT for a constraint trigger");
+  }
   const auto key = std::ranges::find(table_.foreign_keys, old_name, &catalog::ForeignKey::name);
   if (key != table_.foreign_keys.end()) {
     check_constraint_name(table_, new_name);
@@ -324,6 +332,10 @@ void TableEditor::rename_index(const std::string& old_name, const std::string& n
     check_constraint_name(table_, new_name);
   }
   index.name = new_name;
+}
+
+void TableEditor::set_trigger_state(const Node& command) {
+  apply_trigger_command(command, table_, context_);
 }
 
 void TableEditor::set_replica_identity(const Node& definition) {

@@ -211,6 +211,9 @@ std::vector<std::string*> list_stored_expressions(catalog::Table& table) {
       expressions.push_back(&element.expression);
     }
   }
+  for (catalog::Trigger& trigger : table.triggers) {
+    expressions.push_back(&trigger.condition);
+  }
   std::erase_if(expressions, [](const std::string* text) { return text->empty(); });
   return expressions;
 }

@@ -47,6 +47,7 @@ class TableEditor {
   void rename_constraint(const std::string& old_name, const std::string& new_name);
   void rename_index(const std::string& old_name, const std::string& new_name);
   void set_replica_identity(const Node& definition);
+  void set_trigger_state(const Node& command);
 
   // table_editor.cc
   void apply_edits();
@@ -125,7 +126,8 @@ void check_column_names(const catalog::Table& table);
 // Throws 54011 if a relation cannot have another column.
 catalog::AttributeNumber get_next_column_number(const std::vector<catalog::Column>& columns);
 
-// Returns the text of each default, check, index expression and index predicate of `table`.
+// Returns the text of each default, check, index expression or predicate and trigger condition of
+// `table`.
 std::vector<std::string*> list_stored_expressions(catalog::Table& table);
 
 // Gives `table` and its indexes new, empty storage.

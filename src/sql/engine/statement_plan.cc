@@ -476,6 +476,7 @@ uint64_t StatementPlan::insert_rows(const Engine::ParameterReader& read_paramete
   const EnclosingWrite enclosing_write(session, protected_table_oids_,
                                        protected_table_oids_.empty() ? 0 : target_count_);
   TableWriter writer(*target_, execution);
+  writer.begin_statement(bound_.body);
   while (read_parameters(execution.get_parameters())) {
     writer.execute_insert(std::get<Insert>(bound_.body), fixed_plan_->root);
   }

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "runtime/task.h"
 #include "sql/access/privileges.h"
@@ -198,11 +199,8 @@ BoundStatement bind_action(const Reference& reference, bool is_delete, SessionCo
 }
 
 bool is_deferred(const ForeignKey& key, SessionContext& session) {
-  const ConstraintModes& modes = session.get_deferred_checks().modes;
-  const auto mode = modes.by_key_oid.find(key.oid);
   return key.is_deferrable &&
-         (mode != modes.by_key_oid.end() ? mode->second
-                                         : modes.for_all_keys.value_or(key.is_initially_deferred));
+         session.get_deferred_checks().modes.is_deferred(key.oid, key.is_initially_deferred);
 }
 
 std::vector<Oid> list_key_types(const Reference& reference) {
@@ -242,6 +240,9 @@ class ActionWriter {
                    Row(statement_.parameter_types.size())),
         writer_(update_ != nullptr ? update_->target : std::get<Delete>(statement_.body).target,
                 execution_) {}
+
+  void begin_statement() { writer_.begin_statement(statement_.body); }
+  std::unique_ptr<TableTriggers> take_triggers() { return std::move(writer_.get_triggers()); }
 
   // Moves the key changes so far to `queue`, each after a row with the table's OID.
   void move_key_changes(SpillQueue& queue) {
@@ -298,6 +299,16 @@ class Enforcer {
         process_change(action_tables_.at(static_cast<Oid>(header[0].get_integer())), changes);
       }
     }
+  }
+
+  TableTriggersList take_triggers() {
+    TableTriggersList triggers;
+    for (ActionWriter* writer : ordered_writers_) {
+      if (std::unique_ptr<TableTriggers> table_triggers = writer->take_triggers()) {
+        triggers.push_back(std::move(table_triggers));
+      }
+    }
+    return triggers;
   }
 
   void check_violation(const DeferredViolation& violation, bool is_commit) {
@@ -447,11 +458,25 @@ class Enforcer {
 
   void check_child(const Reference& reference, const Row& row) {
     record_pending_check(*reference.child, *reference.key);
-    // An action can have updated or deleted the row since it was written.
-    if (!lock_parent(reference, row) && (writers_.empty() || has_child(reference, row)) &&
+    // An action or user-defined code can have updated or deleted the row since it was written.
+    const bool is_row_current = writers_.empty() && session_.get_nesting().write == nullptr;
+    if (!lock_parent(reference, row) && (is_row_current || has_child(reference, row)) &&
         !defer_violation(reference, row, session_)) {
       throw make_child_error(reference, row, session_);
     }
+  }
+
+  ActionWriter& open_writer(const Reference& reference, bool is_delete, bool deletes_children) {
+    const auto [entry, is_new] =
+        writers_.try_emplace({reference.key->oid, is_delete}, reference, is_delete, session_);
+    if (is_new) {
+      ordered_writers_.push_back(&entry->second);
+      begun_operations_.emplace(reference.parent->oid, is_delete);
+      if (begun_operations_.emplace(reference.child->oid, deletes_children).second) {
+        entry->second.begin_statement();
+      }
+    }
+    return entry->second;
   }
 
   void run_action(const Reference& reference, const KeyChange& change) {
@@ -479,8 +504,9 @@ class Enforcer {
       RoutineRestriction& restriction = session_.get_nesting().restriction;
       const ScopedValue restricted(restriction,
                                    std::max(restriction, RoutineRestriction::kNoSchemaChange));
-      ActionWriter& writer =
-          writers_.try_emplace({key.oid, is_delete}, reference, is_delete, session_).first->second;
+      uint32_t& trigger_depth = session_.get_nesting().trigger_depth;
+      const ScopedValue next_depth(trigger_depth, trigger_depth + 1);  // As in PostgreSQL.
+      ActionWriter& writer = open_writer(reference, is_delete, deletes_children);
       const RowLockMode mode = deletes_children ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;
       action_tables_.try_emplace(reference.child->oid, ChangedTable{reference.child});
       lock_children(reference, child_row, mode, [&](const transaction::LockedRow& row) {
@@ -507,6 +533,9 @@ class Enforcer {
   std::map<Oid, ChangedTable> action_tables_;
   absl::InlinedVector<std::pair<Oid, Privileges>, 8> permitted_accesses_;
   std::map<std::pair<Oid, bool>, ActionWriter> writers_;  // By foreign key and is_delete.
+  std::vector<ActionWriter*> ordered_writers_;            // In the order of their first use.
+  // The tables, with is_delete, whose statement triggers the statement has fired.
+  std::set<std::pair<Oid, bool>> begun_operations_;
 };
 
 }  // namespace
@@ -543,13 +572,16 @@ std::optional<KeyChange> find_key_change(const Table& table, const Row& old_row,
   return change;
 }
 
-void enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
-                          SessionContext& session) {
-  Enforcer(session).process_changes(table, std::move(changes));
+TableTriggersList enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
+                                       SessionContext& session) {
+  Enforcer enforcer(session);
+  enforcer.process_changes(table, std::move(changes));
+  return enforcer.take_triggers();
 }
 
 void check_deferred_violations(SessionContext& session, bool is_commit) {
   session.get_transaction().begin_statement(/*is_query=*/false);
+  fire_deferred_triggers(session, is_commit);
   Enforcer enforcer(session);
   const DeferredChecks& checks = session.get_deferred_checks();
   for (const DeferredViolation& violation :

@@ -5,6 +5,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/executor/spill_queue.h"
+#include "sql/executor/triggers.h"
 #include "sql/session_context.h"
 
 // Enforces foreign keys. The referencing table is the child, and the referenced one the parent.
@@ -22,12 +23,13 @@ std::optional<KeyChange> find_key_change(const catalog::Table& table, const type
                                          const types::Row& new_row);
 
 // Runs the checks and referential actions for the `changes` of one statement, which are each
-// KeyChange's old row followed by its new row. Throws 23503.
-void enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
-                          SessionContext& session);
+// KeyChange's old row followed by its new row. Returns the triggers of the tables that actions have
+// written, whose AFTER triggers have yet to fire. Throws 23503.
+TableTriggersList enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
+                                       SessionContext& session);
 
-// Throws 23503 if a deferred violation remains. Unless `is_commit`, it skips the keys that are
-// still deferred.
+// Fires the deferred triggers, and then throws 23503 if a deferred violation remains. Unless
+// `is_commit`, it skips the constraints that are still deferred.
 void check_deferred_violations(SessionContext& session, bool is_commit);
 
 // Checks every row of `child`. The caller's locks exclude writers of both tables. Throws 23503.

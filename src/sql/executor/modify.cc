@@ -14,6 +14,8 @@
 namespace walshift::sql {
 namespace {
 
+namespace trigger_type = catalog::trigger_type;
+
 // Formats a value for an error detail, truncated at a character boundary as PostgreSQL does.
 std::string format_detail_value(const types::Value& value, Oid type,
                                 const types::FormatOptions& options) {
@@ -52,11 +54,32 @@ TableWriter::TableWriter(const ModifyTarget& target, Execution& execution)
     : target_(target),
       table_(*target.table),
       execution_(execution),
-      transaction_(execution.get_transaction()) {}
+      transaction_(execution.get_transaction()) {
+  if (!table_.triggers.empty()) [[unlikely]] {
+    triggers_ = std::make_unique<TableTriggers>(target.table, execution.get_session());
+  }
+}
+
+void TableWriter::begin_statement(const StatementBody& body) {
+  if (triggers_ == nullptr) {
+    return;
+  }
+  if (const auto* insert = std::get_if<Insert>(&body)) {
+    triggers_->begin_statement(trigger_type::kInsert);
+    if (insert->on_conflict && !insert->on_conflict->assignments.empty()) {
+      triggers_->begin_statement(trigger_type::kUpdate, insert->on_conflict->assignments);
+    }
+  } else if (const auto* update = std::get_if<Update>(&body)) {
+    triggers_->begin_statement(trigger_type::kUpdate, update->assignments);
+  } else {
+    triggers_->begin_statement(trigger_type::kDelete);
+  }
+}
 
 void TableWriter::execute_body(const StatementBody& body, const Operator& source,
                                ColumnFinder find_reservable_columns,
                                const ReservationPlan* reservation) {
+  begin_statement(body);
   if (const auto* insert = std::get_if<Insert>(&body)) {
     execute_insert(*insert, source);
   } else if (const auto* update = std::get_if<Update>(&body)) {
@@ -114,15 +137,29 @@ void TableWriter::execute_delete(const Operator& source) {
 }
 
 void TableWriter::delete_row(const transaction::LockedRow& row) {
+  if (triggers_ != nullptr) [[unlikely]] {
+    transaction_.get_row_locker().reveal_row(row);
+    if (types::Row no_row; !triggers_->prepare_row(trigger_type::kDelete, row.values, no_row)) {
+      return;
+    }
+  }
   transaction_.get_writer().delete_row(table_, row);
   EnclosingWrite::record_row(execution_.get_session(), table_.oid, row.key);
   count_activity(table_.oid, TableActivity::kDeletedRows);
-  record_key_change(row.values, {});
+  record_change(row.values, {});
   finish_row();
 }
 
-void TableWriter::record_key_change(const types::Row& old_row, const types::Row& new_row) {
-  if (table_.foreign_keys.empty() && table_.child_oids.empty()) {
+void TableWriter::record_change(const types::Row& old_row, const types::Row& new_row,
+                                TableTriggers::Assignments assignments) {
+  if (triggers_ != nullptr) [[unlikely]] {
+    triggers_->record_row(old_row.empty()   ? trigger_type::kInsert
+                          : new_row.empty() ? trigger_type::kDelete
+                                            : trigger_type::kUpdate,
+                          old_row, new_row, execution_, assignments);
+  }
+  if ((table_.foreign_keys.empty() && table_.child_oids.empty()) ||
+      execution_.get_session().is_replica()) {
     return;
   }
   if (std::optional<KeyChange> change = find_key_change(table_, old_row, new_row)) {
@@ -132,8 +169,16 @@ void TableWriter::record_key_change(const types::Row& old_row, const types::Row&
 }
 
 void TableWriter::finish_statement() {
+  TableTriggersList triggers;
   if (key_changes_.has_rows()) {
-    enforce_foreign_keys(target_.table, take_key_changes(), execution_.get_session());
+    triggers = enforce_foreign_keys(target_.table, take_key_changes(), execution_.get_session());
+  }
+  if (triggers_ != nullptr) [[unlikely]] {
+    triggers.insert(triggers.begin(), std::move(triggers_));
+  }
+  for (const std::unique_ptr<TableTriggers>& table_triggers : triggers) {
+    EnclosingWrite::end_scans(execution_.get_session());
+    table_triggers->fire_queued_triggers();
   }
   transaction_.get_visibility().wait_for_revealed_commits();
 }
@@ -144,12 +189,15 @@ void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>
   for (const Expression& expression : expressions) {
     new_values_.push_back(evaluate_expression(expression, execution_));
   }
+  if (triggers_ != nullptr && !triggers_->prepare_row(trigger_type::kInsert, {}, new_values_)) {
+    return;
+  }
   compute_generated_values();
   check_constraints();
   if (!insert.on_conflict || !resolve_conflict(*insert.on_conflict)) {
     transaction_.get_writer().insert_row(table_, new_values_);
     count_activity(table_.oid, TableActivity::kInsertedRows);
-    record_key_change({}, new_values_);
+    record_change({}, new_values_);
     finish_row();
   }
 }
@@ -194,24 +242,49 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
 
 void TableWriter::update_row(const transaction::LockedRow& row,
                              const std::vector<Assignment>& assignments) {
-  if (row.dependency_lsn != kInvalidLsn && may_reveal_version(row, assignments)) {
-    transaction_.get_row_locker().reveal_row(row);
+  if (triggers_ == nullptr) [[likely]] {
+    if (row.dependency_lsn != kInvalidLsn && may_reveal_version(row, assignments)) {
+      transaction_.get_row_locker().reveal_row(row);
+    }
+    compute_new_values(row.values, assignments);
+  } else if (!prepare_triggered_update(row, assignments)) {
+    return;
   }
-  compute_new_values(row.values, assignments);
   transaction_.get_writer().update_row(table_, row, new_values_);
   EnclosingWrite::record_row(execution_.get_session(), table_.oid, row.key);
   count_activity(table_.oid, TableActivity::kUpdatedRows);
-  record_key_change(row.values, new_values_);
+  record_change(row.values, new_values_, assignments);
   finish_row();
 }
 
+// Computes new_values_ with the BEFORE ROW triggers. Returns false if they skip the row.
+bool TableWriter::prepare_triggered_update(const transaction::LockedRow& row,
+                                           const std::vector<Assignment>& assignments) {
+  transaction_.get_row_locker().reveal_row(row);
+  assign_new_values(row.values, assignments);
+  for (const Assignment& generated_value : target_.generated_values) {
+    new_values_[generated_value.column_index] = {};
+  }
+  if (!triggers_->prepare_row(trigger_type::kUpdate, row.values, new_values_, assignments)) {
+    return false;
+  }
+  compute_generated_values();
+  check_constraints();
+  return true;
+}
+
 // The frame must have `old_values`.
-void TableWriter::compute_new_values(const types::Row& old_values,
-                                     const std::vector<Assignment>& assignments) {
+void TableWriter::assign_new_values(const types::Row& old_values,
+                                    const std::vector<Assignment>& assignments) {
   new_values_ = old_values;
   for (const Assignment& assignment : assignments) {
     new_values_[assignment.column_index] = evaluate_expression(assignment.expression, execution_);
   }
+}
+
+void TableWriter::compute_new_values(const types::Row& old_values,
+                                     const std::vector<Assignment>& assignments) {
+  assign_new_values(old_values, assignments);
   compute_generated_values();
   check_constraints();
 }

@@ -9,7 +9,8 @@ namespace walshift::sql {
 
 struct ReservationPlan;
 
-// Writes the rows of one INSERT, UPDATE or DELETE: checks constraints, and collects RETURNING.
+// Writes the rows of one INSERT, UPDATE or DELETE: checks constraints, fires triggers, and collects
+// RETURNING.
 // `target` and `execution` must outlive it. Not thread-safe.
 class TableWriter {
  public:
@@ -23,16 +24,20 @@ class TableWriter {
   void execute_body(const StatementBody& body, const Operator& source,
                     ColumnFinder find_reservable_columns,
                     const ReservationPlan* reservation = nullptr);
+  // Fires BEFORE STATEMENT triggers. execute_body calls it.
+  void begin_statement(const StatementBody& body);
   void execute_insert(const Insert& insert, const Operator& source);
 
   void update_row(const transaction::LockedRow& row, const std::vector<Assignment>& assignments);
   void delete_row(const transaction::LockedRow& row);
 
-  // Enforces foreign keys, and waits until the row count may be reported. Call it after the last
-  // row of the statement.
+  // Enforces foreign keys, fires AFTER triggers, and waits until the row count may be reported.
+  // Call it after the last row of the statement.
   void finish_statement();
   // For a referential action, which instead passes its changes on to the statement.
   SpillQueue take_key_changes() { return std::exchange(key_changes_, {}); }
+  // The result is null for a table without triggers.
+  std::unique_ptr<TableTriggers>& get_triggers() { return triggers_; }
 
   uint64_t get_row_count() const { return row_count_; }
   SpillQueue take_returned_rows() { return std::move(returned_rows_); }
@@ -43,13 +48,17 @@ class TableWriter {
   void execute_delete(const Operator& source);
   void insert_row(const Insert& insert, const std::vector<Expression>& expressions);
   bool resolve_conflict(const OnConflict& on_conflict);
+  bool prepare_triggered_update(const transaction::LockedRow& row,
+                                const std::vector<Assignment>& assignments);
+  void assign_new_values(const types::Row& old_values, const std::vector<Assignment>& assignments);
   void compute_new_values(const types::Row& old_values, const std::vector<Assignment>& assignments);
   bool may_reveal_version(const transaction::LockedRow& row,
                           const std::vector<Assignment>& assignments);
   void compute_generated_values();
   void check_constraints();
   Error describe_violation(Error error) const;
-  void record_key_change(const types::Row& old_row, const types::Row& new_row);
+  void record_change(const types::Row& old_row, const types::Row& new_row,
+                     TableTriggers::Assignments assignments = {});
   void finish_row();
 
   const ModifyTarget& target_;
@@ -60,6 +69,7 @@ class TableWriter {
   uint64_t row_count_ = 0;
   SpillQueue returned_rows_;
   SpillQueue key_changes_;
+  std::unique_ptr<TableTriggers> triggers_;
 };
 
 }  // namespace walshift::sql

@@ -10,6 +10,15 @@ namespace walshift::sql {
 
 class CompiledRoutine;
 
+// The rows have one value per element of Table::columns, and are empty if the event lacks them.
+struct TriggerCall {
+  const catalog::Table& table;
+  const catalog::Trigger& trigger;
+  uint32_t operation;  // One bit of catalog::trigger_type.
+  const types::Row& old_row;
+  const types::Row& new_row;
+};
+
 // Runs user-defined code for one session. That code runs statements in turn, so the binder, the
 // executor and DDL reach it only through this interface. See sql/routine/runner.h.
 class RoutineRunner {
@@ -19,6 +28,11 @@ class RoutineRunner {
   virtual types::Value call_function(const CompiledRoutine& compiled, const FunctionCall& call) = 0;
   virtual RowGenerator call_set_function(const CompiledRoutine& compiled,
                                          const FunctionCall& call) = 0;
+
+  virtual bool evaluate_trigger_condition(const TriggerCall& call) = 0;
+  // For a BEFORE ROW trigger, returns the function's row. The result is empty otherwise, and if the
+  // function returns NULL.
+  virtual types::Row call_trigger(const TriggerCall& call) = 0;
 
   // Runs the PL/pgSQL of a DO statement.
   virtual void run_block(std::string body) = 0;

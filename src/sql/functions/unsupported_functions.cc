@@ -59,7 +59,7 @@ constexpr std::string_view kUnsupportedFunctionNames =
     "pg_settings_get_flags pg_sleep_for pg_sleep_until "
     "pg_split_walfile_name pg_stat_file "
     "pg_statistics_obj_is_visible pg_switch_wal pg_tablespace_databases pg_tablespace_location "
-    "pg_tablespace_size pg_trigger_depth pg_ts_config_is_visible pg_ts_dict_is_visible "
+    "pg_tablespace_size pg_ts_config_is_visible pg_ts_dict_is_visible "
     "pg_ts_parser_is_visible pg_ts_template_is_visible pg_wal_replay_pause "
     "pg_wal_replay_resume pg_wal_summary_contents pg_walfile_name pg_walfile_name_offset "
     "pg_xact_commit_timestamp pg_xact_commit_timestamp_origin pg_xact_status phraseto_tsquery "

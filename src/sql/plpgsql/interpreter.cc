@@ -493,7 +493,7 @@ class Interpreter {
     const auto message = options.extract("message");
     Error error(state, "{}", message ? message.mapped() : code ? code.mapped() : state);
     for (auto& [name, text] : options) {
-      std::move(error).with_field(kErrorFields.at(name), std::move(text));
+      error = Error(std::move(error).with_field(kErrorFields.at(name), std::move(text)));
     }
     // The text can derive from a row whose commit is not confirmed yet.
     session_.get_transaction().get_visibility().wait_for_dependencies();

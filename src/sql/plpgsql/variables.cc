@@ -94,6 +94,21 @@ void Variables::assign_variable(Slot slot, const TypedValue& value) {
   } else {
     values_[slot] = {convert_value(value, type), type};
   }
+  charge_variable(slot);
+}
+
+// Charges the largest array that the variable has held. Large strings count by themselves.
+void Variables::charge_variable(Slot slot) {
+  const Value& value = values_[slot].value;
+  const size_t size = value.get_kind() == Value::Kind::kArray ? value.get_shared_size() : 0;
+  if (size < MemoryReservation::kGranularity || value.is_external()) [[likely]] {
+    return;
+  }
+  charged_sizes_.resize(values_.size());
+  if (size_t& charged_size = charged_sizes_[slot]; size > charged_size) {
+    memory_.add_bytes(size - charged_size, "the variables of a function");
+    charged_size = size;
+  }
 }
 
 // Returns what replaces `old_value`, the variable or field that `target` names.
@@ -171,6 +186,7 @@ void Variables::assign_value(const Target& target, const TypedValue& value) {
   } else if (target.subscript) {
     const TypedValue array = values_[target.slot];
     values_[target.slot].value = convert_part(target, array, value);
+    charge_variable(target.slot);
   } else {
     assign_variable(target.slot, value);
   }

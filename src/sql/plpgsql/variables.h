@@ -1,5 +1,6 @@
 #pragma once
 
+#include "common/memory_budget.h"
 #include "sql/nested/invocation.h"
 #include "sql/plpgsql/program.h"
 
@@ -34,6 +35,7 @@ class Variables {
  private:
   types::Type resolve_type(const TypeReference& reference) const;
   void assign_variable(Slot slot, const TypedValue& value);
+  void charge_variable(Slot slot);
   void assign_field(const Target& target, const TypedValue& value);
   types::Value convert_part(const Target& target, const TypedValue& old_value,
                             const TypedValue& value);
@@ -42,6 +44,8 @@ class Variables {
   Invocation& invocation_;
   std::vector<TypedValue>& values_;
   std::vector<types::Type> declared_types_;
+  std::vector<size_t> charged_sizes_;  // By slot. Empty until the first charge.
+  MemoryReservation memory_;
 };
 
 }  // namespace walshift::sql::plpgsql

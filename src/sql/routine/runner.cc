@@ -2,6 +2,7 @@
 
 #include "sql/plpgsql/interpreter.h"
 #include "sql/routine/sql_function.h"
+#include "sql/routine/trigger_function.h"
 
 namespace walshift::sql {
 namespace {
@@ -22,6 +23,12 @@ class LanguageRunner final : public RoutineRunner {
                                  const FunctionCall& call) override {
     return run_function(compiled, call).take_rows();
   }
+
+  bool evaluate_trigger_condition(const TriggerCall& call) override {
+    return run_trigger_condition(call, *host_);
+  }
+
+  types::Row call_trigger(const TriggerCall& call) override { return run_trigger(call, *host_); }
 
   void run_block(std::string body) override {
     Invocation::run(*host_, nullptr, [&](Invocation& invocation) {

@@ -1,5 +1,5 @@
 // The catalogs and functions for the kinds of objects that users cannot create in Walshift, such
-// as triggers and partitions. Tools query them regardless.
+// as policies and partitions. Tools query them regardless.
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
 
@@ -10,7 +10,6 @@ using namespace types;
 
 void add_absent_object_functions(FunctionRegistry& registry) {
   const auto return_null = [](const FunctionCall&) { return Value(); };
-  registry.add_scalar("pg_get_triggerdef", {kOid, kBool}, kText, return_null);
   registry.add_scalar("pg_get_statisticsobjdef_columns", {kOid}, kText, return_null);
   registry.add_scalar("pg_is_other_temp_schema", {kOid}, kBool,
                       [](const FunctionCall&) { return Value::from_bool(false); });
@@ -74,9 +73,6 @@ void add_absent_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functio
            "stxstattarget:int2 stxkind:_char stxexprs:pg_node_tree"},
           {"pg_transform", 3576,
            "oid:oid trftype:oid trflang:oid trffromsql:regproc trftosql:regproc"},
-          {"pg_trigger", 2620,
-           "oid:oid tgrelid:oid tgparentid:oid tgname:name tgenabled:char tgisinternal:bool "
-           "tgconstraint:oid tgfoid:oid"},
           {"pg_ts_config", 3602,
            "oid:oid cfgname:name cfgnamespace:oid cfgowner:oid cfgparser:oid"},
           {"pg_ts_dict", 3600,

@@ -122,7 +122,16 @@ Value get_constraint_definition(const FunctionCall& call) {
   if (key != table->foreign_keys.end()) {
     return Value::from_text(format_foreign_key(*table, *key, call.session));
   }
+  const auto trigger = std::ranges::find(table->triggers, oid, &catalog::Trigger::constraint_oid);
+  if (trigger != table->triggers.end()) {
+    return Value::from_text(
+        fmt::format("TRIGGER{}{}", trigger->is_deferrable ? " DEFERRABLE" : "",
+                    trigger->is_initially_deferred ? " INITIALLY DEFERRED" : ""));
+  }
   const auto check = std::ranges::find(table->checks, oid, &catalog::CheckConstraint::oid);
+  if (check == table->checks.end()) {
+    return {};
+  }
   return Value::from_text(fmt::format(
       "CHECK ({}){}", display_expressions(check->expression, table, read_display_options(call)),
       check->is_validated ? "" : " NOT VALID"));

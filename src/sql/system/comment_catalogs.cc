@@ -18,8 +18,8 @@ Oid find_object_class(const Catalog& catalog, const catalog::Comment& comment) {
         comment.column != 0 && relation.table->get_column(comment.column).is_dropped;
     return is_dropped ? kInvalidOid : kClassCatalogOid;
   }
-  if (catalog.find_constraint_owner(oid)) {
-    return kConstraintCatalogOid;
+  if (const catalog::Table* table = catalog.find_constraint_owner(oid).table) {
+    return table->find_trigger(oid) != nullptr ? kTriggerCatalogOid : kConstraintCatalogOid;
   }
   if (catalog.find_enum(oid) != nullptr || types::is_row_type(oid)) {
     return kTypeCatalogOid;

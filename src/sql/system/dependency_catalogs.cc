@@ -51,6 +51,7 @@ class DependencyWriter {
       add_columns(table, first_oid);
       add_indexes(table);
       add_constraints(table);
+      add_triggers(table);
       if (table.is_view()) {
         add_rule(table);
       }
@@ -191,6 +192,15 @@ class DependencyWriter {
       add_column_rows(address, table.oid, key.columns, kAutomatic);
       add_column_rows(address, key.parent_oid, key.parent_columns, kNormal);
       add_row(address, {kClassCatalogOid, key.parent_index_oid});
+    }
+  }
+
+  void add_triggers(const catalog::Table& table) {
+    for (const catalog::Trigger& trigger : table.triggers) {
+      const Address address{kTriggerCatalogOid, trigger.oid};
+      add_row(address, {kClassCatalogOid, table.oid}, kAutomatic);
+      add_row(address, {kFunctionCatalogOid, trigger.routine_oid});
+      add_routine_references(address, trigger.condition, table);
     }
   }
 

@@ -125,6 +125,7 @@ void add_publication_catalogs(VirtualTableRegistry& tables, FunctionRegistry& fu
 void add_access_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_comment_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_function_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_trigger_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_extension_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_absent_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_dependency_catalogs(VirtualTableRegistry& registry);

@@ -10,7 +10,7 @@ using catalog::Catalog;
 
 // PostgreSQL implements foreign keys as triggers, and psql lists them only if a table has some.
 bool has_triggers(const catalog::Table& table) {
-  return !table.foreign_keys.empty() || !table.child_oids.empty();
+  return !table.triggers.empty() || !table.foreign_keys.empty() || !table.child_oids.empty();
 }
 
 std::vector<catalog::AttributeNumber> list_all_columns(const catalog::Index& index) {
@@ -220,6 +220,14 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
                             {"confupdtype", key.update_action},
                             {"confdeltype", key.delete_action},
                             {"confmatchtype", key.is_match_full ? 'f' : 's'}});
+    }
+    for (const catalog::Trigger& trigger : table->triggers) {
+      if (trigger.constraint_oid != kInvalidOid) {
+        add_constraint(*table, trigger.constraint_oid, trigger, 't');
+        rows.update_last_row({{"conkey", types::Value()},
+                              {"condeferrable", trigger.is_deferrable},
+                              {"condeferred", trigger.is_initially_deferred}});
+      }
     }
     for (const catalog::CheckConstraint& check : table->checks) {
       add_constraint(*table, check.oid, check, 'c');

@@ -1,0 +1,49 @@
+# Functions and triggers
+
+`docs/functions.md` has the behavior. This entry has the reasons.
+
+## PL/pgSQL has its own parser
+
+libpg_query 15-4.0.0 parses PL/pgSQL without a catalog, and rejected 5 of 8 valid probes: `RETURN NEXT;` with
+`RETURNS TABLE`, an assignment to a field of a `%ROWTYPE`, `INTO` a field of a row parameter, `ALIAS FOR $1` and a
+`FOR` loop over a cursor. `sql/plpgsql/parser.cc` reads the statements, and leaves their SQL to libpg_query.
+
+## Design
+
+- A function's statements take a client's path (`sql/nested/invocation.cc`). Variables are declared parameters, so all
+  sessions share a plan, whose key has the text, the names and the fields of records. An expression without a table
+  needs no cursor.
+- The parser and the binder each assume that most of a stack is free. A call that finds over 64 KiB in use
+  continues on a new stack.
+- Every call waits for the unconfirmed commits that its transaction depends on, because the body can reveal its
+  arguments. So a function or trigger on a hot row loses the early release of locks.
+- `LockedRow::write_count` and `EnclosingWrite` detect that nested code has changed a row of its caller (27000).
+- The function registry, not the binder, refuses the consumption of a slot, so that dynamic SQL cannot avoid it.
+- Prefilters, parallel workers and evaluation during planning exclude user-defined functions.
+- The OID of a row type is computed from its table's, so old tables have one without a migration.
+- `RoutineRunner` is an interface, because the executor calls functions and functions call the engine.
+- Foreign keys stay separate from triggers: they need no queue per row, and their violations are checked again
+  against current rows. The price is the order of firing, and `DISABLE TRIGGER ALL`.
+- A table without triggers pays one null test per row. Deferred events are a log with two counters, which a savepoint
+  restores: the queued events, and the fired ones.
+
+## Failures during the work
+
+- Two classes named `Fragment` in one namespace linked, and crashed at run time.
+- An empty `LOOP` after the creation of a slot could not be cancelled, because that call turns cancellation off.
+- A function could close the cursor that was calling it.
+
+## PostgreSQL's regression statements
+
+They ran on both servers, with PostgreSQL 18, and are not in the repository. A refusal is 0A000. Most differences
+follow from a refusal, such as a missing table.
+
+| File | Statements | Refused | Different |
+|---|---|---|---|
+| `plpgsql` | 931 | 105 | 38 |
+| `plpgsql_{array,cache,control,misc,record,simple,trap,varprops}` | 454 | 40 | 32 |
+| `create_function_sql`, `rangefuncs`, `polymorphism`, `rowtypes` | 1,344 | 194 | 55 |
+| `triggers`, `plpgsql_trigger` | 1,073 | 230 | 5 |
+
+The remaining differences: a context omits the callers; a statement is planned again where PostgreSQL gives 42804; the
+operators such as `*<` and `information_schema.parameters` are missing; a record has no system columns.
