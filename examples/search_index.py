@@ -5,8 +5,10 @@ import argparse
 import contextlib
 import json
 import select
+import socket
 import sqlite3
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from typing import Any
@@ -23,50 +25,30 @@ INDEX_SCHEMA = """
     CREATE VIRTUAL TABLE IF NOT EXISTS orders USING fts5 (address);
     CREATE TABLE IF NOT EXISTS position (lsn NOT NULL);
 """
-INSERT_ORDER = "INSERT INTO orders (rowid, address) VALUES (?, ?)"
-
-
-def poll_connection(connection: Any, timeout_seconds: float) -> bool:
-    """Completes the pending request, or returns False after `timeout_seconds` of silence."""
-    while (state := connection.poll()) != psycopg2.extensions.POLL_OK:
-        writers = [connection] if state == psycopg2.extensions.POLL_WRITE else []
-        if not any(select.select([connection], writers, [], timeout_seconds)):
-            return False
-    return True
 
 
 @contextlib.contextmanager
-def monitor_node(node_dsn: str) -> Iterator[None]:
-    """Lets a request wait only while its node accepts new connections."""
-    def wait_for_reply(connection: Any) -> None:
-        while not poll_connection(connection, 1):
-            with contextlib.closing(psycopg2.connect(node_dsn, async_=True)) as probe:
-                if not poll_connection(probe, TIMEOUT_SECONDS):
-                    raise psycopg2.OperationalError(f"no reply within {TIMEOUT_SECONDS} s")
-
-    psycopg2.extensions.set_wait_callback(wait_for_reply)
-    try:
-        yield
-    finally:
-        psycopg2.extensions.set_wait_callback(None)
+def enforce_timeout(connection: Any) -> Iterator[None]:
+    """Fails the block's commands after TIMEOUT_SECONDS. The driver would wait for a hung node."""
+    with socket.socket(fileno=socket.dup(connection.fileno())) as connection_socket:
+        timer = threading.Timer(TIMEOUT_SECONDS, connection_socket.shutdown, [socket.SHUT_RDWR])
+        timer.start()
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
-def copy_snapshot(node_dsn: str, cursor: Any, index: sqlite3.Connection) -> None:
-    """Creates the slot, and copies the rows that its stream will not contain."""
-    with contextlib.suppress(psycopg2.errors.UndefinedObject):
-        cursor.drop_replication_slot(SLOT_NAME)
-    cursor.create_replication_slot(SLOT_NAME, output_plugin="wal2json")
-    _, start_lsn, snapshot_name, _ = cursor.fetchone()
-    print(f"copying the snapshot at {start_lsn}", flush=True)
-
-    # A snapshot exists only on the node that exported it.
-    with contextlib.closing(psycopg2.connect(node_dsn)) as reader:
-        reader.set_session(isolation_level="REPEATABLE READ")
-        reader.cursor().execute("SET TRANSACTION SNAPSHOT %s", [snapshot_name])
-        rows = reader.cursor("snapshot_rows")
-        rows.execute("SELECT order_id, address FROM orders")
-        index.execute("DELETE FROM orders")
-        index.executemany(INSERT_ORDER, rows)
+def create_slot(cursor: Any, index: sqlite3.Connection) -> None:
+    """The stream of a backfill slot also has the existing rows, so the index starts empty."""
+    with enforce_timeout(cursor.connection):
+        with contextlib.suppress(psycopg2.errors.UndefinedObject):
+            cursor.drop_replication_slot(SLOT_NAME)
+        cursor.execute("SET logical_slot_backfill = on")
+        cursor.create_replication_slot(SLOT_NAME, output_plugin="wal2json")
+    start_lsn = cursor.fetchone()[1]
+    print(f"copying the table from {start_lsn}", flush=True)
+    index.execute("DELETE FROM orders")
     index.execute("INSERT INTO position VALUES (?)", [start_lsn])
     index.commit()
 
@@ -79,7 +61,7 @@ def apply_message(message: Any, index: sqlite3.Connection) -> None:
     if old_row:
         index.execute("DELETE FROM orders WHERE rowid = ?", [old_row["order_id"]])
     if new_row:
-        index.execute(INSERT_ORDER, [new_row["order_id"], new_row["address"]])
+        index.execute("INSERT INTO orders (rowid, address) VALUES (:order_id, :address)", new_row)
     if change["action"] == "T":  # Truncate
         index.execute("DELETE FROM orders")
     if change["action"] == "C":  # Commit
@@ -104,13 +86,11 @@ def update_index(dsn: str, index: sqlite3.Connection) -> None:
     with contextlib.closing(psycopg2.extras.LogicalReplicationConnection(dsn)) as connection:
         cursor: Any = connection.cursor()
         if index.execute("SELECT lsn FROM position").fetchone() is None:
-            node = connection.info
-            node_dsn = psycopg2.extensions.make_dsn(dsn, host=node.host, port=node.port)
-            with monitor_node(node_dsn):
-                copy_snapshot(node_dsn, cursor, index)
+            create_slot(cursor, index)
         [(start_lsn,)] = index.execute("SELECT lsn FROM position")
-        cursor.start_replication(SLOT_NAME, start_lsn=start_lsn,
-                                 options={"format-version": "2", "add-tables": "public.orders"})
+        with enforce_timeout(connection):
+            cursor.start_replication(SLOT_NAME, start_lsn=start_lsn,
+                                     options={"format-version": "2", "add-tables": "public.orders"})
         print(f"streaming from {connection.info.host}:{connection.info.port}", flush=True)
         consume_stream(cursor, index)
 
@@ -131,7 +111,7 @@ def main() -> None:
             index.rollback()
             if isinstance(error, (psycopg2.errors.UndefinedObject,
                                   psycopg2.errors.ObjectNotInPrerequisiteState)):
-                # The slot was dropped or invalidated, so the index needs a new snapshot.
+                # The slot was dropped or invalidated, so the index needs a new copy.
                 index.execute("DELETE FROM position")
                 index.commit()
             time.sleep(RETRY_INTERVAL_SECONDS)

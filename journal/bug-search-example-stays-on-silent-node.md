@@ -11,5 +11,8 @@ of silence, and starts again if that fails. The one round trip of `START_REPLICA
 Tests: `test_example_leaves_a_silent_node` and `test_example_leaves_a_node_that_falls_silent_during_its_copy` in
 `tests/clients/test_search_index_example.py`.
 
-Open: an independent tester of the fix (a model) found that a probe which gets "too many clients" restarts the copy. The
-final rows are right, so the fix stays.
+An independent tester of the fix (a model) found that a probe which gets "too many clients" restarts the copy.
+
+The example has since moved to a backfill slot, which removed the copy and its probe. No command waits for a lock any
+more, so a timer that shuts the socket down now bounds them all, `START_REPLICATION` included: psycopg2 refuses that
+command while a wait callback is set. `test_example_leaves_a_node_that_does_not_answer` covers it.

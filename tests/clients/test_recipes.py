@@ -11,6 +11,7 @@ from harness.cluster import REPOSITORY
 from harness.system import run_command, wait_until
 from tests.clients.programs import DIRECTORY, JAVA_COMMAND, make_environment, make_jdbc_url
 
+PAGE_PATH = REPOSITORY / "docs/clients.md"
 JAVA_TEMPLATE = """
 import java.nio.charset.StandardCharsets;
 import org.postgresql.PGConnection;
@@ -26,8 +27,7 @@ class Recipe {
 
 
 def read_recipe(heading, pattern=r"```\w+\n(.*?)```"):
-    page = (REPOSITORY / "docs/clients.md").read_text()
-    return re.search(f"^## {heading}.*?{pattern}", page, re.M | re.S)[1]
+    return re.search(f"^## {heading}.*?{pattern}", PAGE_PATH.read_text(), re.M | re.S)[1]
 
 
 @pytest.fixture
@@ -54,6 +54,16 @@ def test_pg_recvlogical_recipe(publisher):
     assert_streams_insert(publisher, *stream_command)
     wait_until(lambda: publisher.fetch_value("SELECT NOT active FROM pg_replication_slots"))
     run_command(*drop_command)
+
+
+def test_consumer_role_gets_existing_rows(node):
+    node.execute("CREATE TABLE parcels (label text); INSERT INTO parcels VALUES ('parcel-0')")
+    node.execute(re.search(r"```sql\n(.*?)```", PAGE_PATH.read_text(), re.S)[1])
+    with node.connect(user="consumer", password="change-me") as connection:
+        connection.execute("SELECT pg_create_logical_replication_slot('audit', 'test_decoding')")
+        changes = connection.execute(
+            "SELECT data FROM pg_logical_slot_get_changes('audit', NULL, NULL)").fetchall()
+    assert ("table public.parcels: INSERT: label[text]:'parcel-0'",) in changes
 
 
 def test_psycopg2_recipe(publisher):
