@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from harness.debezium import BACKFILL_PROPERTIES, make_shard_properties
 from harness.gateway import start_gateway
 from tests.clients.debezium.engine import Engine
 
@@ -44,9 +45,7 @@ def create_engine(tmp_path):
     engines = []
 
     def add_engine():
-        directory = tmp_path / str(len(engines))
-        directory.mkdir()
-        engines.append(Engine(directory))
+        engines.append(Engine(tmp_path / str(len(engines))))
         return engines[-1]
 
     yield add_engine
@@ -158,14 +157,12 @@ def test_standby_serves_both_kinds_of_snapshot(cluster, order_load, create_engin
 def test_backfill_resumes_inside_a_chunk(cluster, gateway, order_load, create_engine):
     engine, row_count = create_engine(), 20_000
     add_unchanging_orders(gateway, row_count)
-    properties = {"snapshot.mode": "no_data", "skipped.operations": "none",
-                  "database.options": "-c logical_slot_backfill=on"}
-    engine.run_until_crash(gateway, row_count // 2, properties)
+    engine.run_until_crash(gateway, row_count // 2, BACKFILL_PROPERTIES)
     cluster.get_primary().kill()
     order_load.wait_for_commits(50)
     assert 0 < len(engine.list_events("orders", "c")) < row_count
 
-    engine.start(gateway, properties)
+    engine.start(gateway, BACKFILL_PROPERTIES)
     engine.wait_until(lambda: gateway.fetch_value(
         "SELECT backfill_state = 'done' FROM walshift_slots"), "the end of the backfill")
     order_load.stop()
@@ -173,3 +170,26 @@ def test_backfill_resumes_inside_a_chunk(cluster, gateway, order_load, create_en
     copied_events = [event for event in engine.list_events("orders", "c")
                      if event["after"]["order_id"] > 1000]
     assert len(copied_events) <= row_count + MAX_BATCH_SIZE
+
+
+def test_shards_divide_a_backfill_and_its_changes(cluster, gateway, order_load, create_engine):
+    engines = [create_engine(), create_engine()]
+    add_unchanging_orders(gateway, 100)
+    gateway.execute("CREATE PUBLICATION dbz_publication FOR ALL TABLES")
+    for index, engine in enumerate(engines):
+        engine.start(gateway, make_shard_properties(index, len(engines)))
+    for engine in engines:
+        engine.wait_until(lambda: engine.list_events("events"), "the stream")
+    cluster.get_primary().kill()
+    order_load.wait_for_commits(50)
+    order_load.stop()
+    gateway.execute("UPDATE orders SET order_id = -order_id WHERE order_id > 1050")
+    gateway.execute("SELECT pg_logical_emit_message(true, 'marker', '')")
+
+    for index, engine in enumerate(engines):
+        engine.wait_until(lambda: engine.events[-1]["op"] == "m", "the marker")
+        tables = engine.build_tables()
+        for name, key in ("orders", "order_id"), ("events", "event_id"):
+            assert tables[name] == gateway.execute(
+                f"SELECT * FROM {name} WHERE walshift_compute_shard(2, {key}) = {index} ORDER BY 1")
+        assert any(row[0] < 0 for row in tables["orders"])
