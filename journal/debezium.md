@@ -39,4 +39,20 @@ average of 80-160 on 32 cores. Three passed 10 of 10 runs there; for the fourth,
 - SIGKILL would do for a crash. It could hit the write of the offset file, which would test Kafka Connect's file
   store. That was reasoned, not observed; the engine now halts itself after a given number of events.
 
-Not run: a table larger than memory, and shards.
+## A large table, and shards
+
+`python3 -m bench.debezium load|shards` ran once each, with the testing build (`-O1`, assertions), on 24 cores of a 32-core
+VM that other work overloaded. After each run, every row of the five tables is compared with the applied events.
+
+| Run | Load average | Result |
+|---|---|---|
+| `load --budget-mib 32`, beside an offered 500 transactions/s, with the primary killed twice | 152-163 | 1,458,888 parcels; 1,603,060 events in 80 s, at 46 µs of Debezium's CPU time each. No insert or delete was repeated, and the tables were equal. |
+| `shards --seconds 10`: eight connectors on three standbys | 237-238 | pgbench reached only 7,254 of 20,000 transactions/s. The lag had a median of 0.2 s and a maximum of 1.9 s, and the streams ended 0.1 s after the load. All 340,009 events applied strictly, and each shard had exactly its rows. |
+
+- Only `memory_budget` was limited, not the page cache, so the load shows bounded memory but not the disk's speed. The
+  table had 320 MiB of values, ten times the budget, but compression stored them in 215 MiB, and a node's resident memory
+  peaked at 103 MiB. The benchmark now adds rows until the stored size is ten times the budget.
+- **That eight shards keep up with 20,000 transactions/s is not shown.** Debezium took 289 µs of CPU time per transaction,
+  after 1,001 µs in the first ten seconds. At that cost the connectors alone need six cores.
+- No server bug appeared. The benchmark at first waited forever for `backfill_state = 'done'`: the last table is empty, and
+  Debezium confirms its chunk only with a later transaction. It now emits messages while it waits.
