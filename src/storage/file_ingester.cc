@@ -12,6 +12,8 @@
 
 namespace walshift::storage {
 
+constexpr uint64_t kMinFileSize = uint64_t{1} << 20;
+
 struct FileIngester::Job {
   std::string prefix;
   uint64_t number = 0;
@@ -41,7 +43,7 @@ FileIngester::FileIngester(rocksdb::DB& database, const StoreOptions& options,
       directory_(options.directory / "ingest"),
       wait_for_wal_(options.wait_for_wal),
       is_included_(std::move(is_included)),
-      file_size_(std::clamp(get_store_memory_limit() / 128, size_t{1} << 20, size_t{16} << 20) /
+      file_size_(std::clamp(get_store_memory_limit() / 128, kMinFileSize, size_t{16} << 20) /
                  options.scale_divisor),
       max_job_count_(std::clamp<size_t>(get_core_count() / 4, 2, 6)) {
   std::filesystem::remove_all(directory_);
@@ -63,7 +65,13 @@ void FileIngester::add_block(const std::string& prefix, Lsn lsn, std::string_vie
   file.blocks.emplace_back(lsn, block);
   file.memory.force_add_bytes(block.size());
   open_size_ += block.size();
-  if (open_size_ >= file_size_) {
+  // The files of a load grow with it, so that a short one does not end with one long job.
+  const size_t size = file.memory.get_size();
+  if (const uint64_t previous_size = file.previous_size;
+      size >= std::min<uint64_t>(file_size_, std::max(kMinFileSize, previous_size / 4))) {
+    submit_file(open_files_.find(prefix), 1);
+    open_files_[prefix].previous_size = previous_size + size;
+  } else if (open_size_ >= 2 * file_size_) {
     submit_file(
         std::ranges::max_element(open_files_, {},
                                  [](const auto& entry) { return entry.second.memory.get_size(); }),
@@ -142,9 +150,10 @@ void FileIngester::remove_finished_jobs() {
 // Divides the blocks among at most `part_count` files.
 void FileIngester::submit_file(OpenFiles::iterator file, size_t part_count) {
   constexpr size_t kMinPartBlockCount = 16;
-  auto& [blocks, memory] = file->second;
+  auto& [blocks, memory, previous_size] = file->second;
   open_size_ -= memory.get_size();
-  const size_t block_count = std::max(kMinPartBlockCount, (blocks.size() - 1) / part_count + 1);
+  const size_t block_count =
+      std::max(kMinPartBlockCount, (blocks.size() + part_count - 1) / part_count);
   for (size_t first_index = 0; first_index < blocks.size(); first_index += block_count) {
     Job& job = jobs_.emplace_back();
     job.prefix = file->first;

@@ -63,6 +63,7 @@ class FileIngester {
   struct Blocks {
     std::vector<std::pair<Lsn, std::string>> blocks;
     MemoryReservation memory;
+    uint64_t previous_size = 0;  // Of the load's earlier files.
   };
   using OpenFiles = std::map<std::string, Blocks>;  // By prefix.
   struct Job;

@@ -138,7 +138,11 @@ void EntrySorter::Input::write_run() {
   runtime::run_blocking([&] {
     std::ranges::sort(items_, is_less);
     RunWriter writer(file_);
-    for (const Item& item : items_) {
+    for (size_t index = 0; index < items_.size(); ++index) {
+      constexpr size_t kPrefetchDistance = 16;
+      __builtin_prefetch(bytes_.data() +
+                         items_[std::min(index + kPrefetchDistance, items_.size() - 1)].offset);
+      const Item& item = items_[index];
       writer.add_entry(get_key(item),
                        {bytes_.data() + item.offset + item.key_size, item.value_size});
     }
