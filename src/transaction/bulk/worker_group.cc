@@ -76,6 +76,9 @@ class WorkerGroup {
 
 size_t choose_worker_count() {
   constexpr std::ptrdiff_t kMaxWorkerCount = 8;
+  // The first call ends a sample of the write rate that can include a long finished load.
+  storage::ScanPermit::get_free_count();
+  runtime::sleep_for(5ms);
   return static_cast<size_t>(
       std::clamp<std::ptrdiff_t>(storage::ScanPermit::get_free_count(), 1, kMaxWorkerCount));
 }

@@ -5,7 +5,7 @@
 
 namespace walshift::transaction {
 
-// Returns how many threads a bulk job may use now. 1 stands for the calling task.
+// Returns how many threads a bulk job may use now. 1 stands for the calling task. Takes 5 ms.
 size_t choose_worker_count();
 
 // Calls `work` once with each index below `worker_count`, on the I/O pool, or directly if that
