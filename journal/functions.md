@@ -33,6 +33,20 @@ libpg_query 15-4.0.0 parses PL/pgSQL without a catalog, and rejected 5 of 8 vali
 - An empty `LOOP` after the creation of a slot could not be cancelled, because that call turns cancellation off.
 - A function could close the cursor that was calling it.
 
+## Timings
+
+Milliseconds, best of 3, one session, the `testing` preset, on a shared machine with a load average of 200. They show
+orders of magnitude only.
+
+| | Walshift | PostgreSQL 18 |
+|---|---|---|
+| 1,000,000 additions in a loop | 217 | 45 |
+| 100,000 calls from a query | 74 | 41 |
+| 100,000 lookups by key in a loop | 151 | 307 |
+| `UPDATE` of 100,000 rows | 293 | 343 |
+| The same with a `BEFORE` trigger that sets a column | 453 | 484 |
+| The same with an `AFTER` trigger that inserts a row | 632 | 711 |
+
 ## PostgreSQL's regression statements
 
 They ran on both servers, with PostgreSQL 18, and are not in the repository. A refusal is 0A000. Most differences

@@ -729,3 +729,14 @@ def test_subscriber_fires_only_the_triggers_for_replicas(link):
     assert link.read_applied_rows("TABLE details ORDER BY 1") == [
         ("early INSERT a",), ("early INSERT b",), ("late DELETE",), ("late DELETE",),
         ("late UPDATE c",)]
+
+
+def test_trigger_of_a_subscriber_cannot_change_its_table(postgres_link):
+    postgres_link.subscriber.execute("""
+        CREATE OR REPLACE FUNCTION widen_items() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN ALTER TABLE items ADD extra int; RETURN NEW; END';
+        CREATE TRIGGER widen BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION widen_items();
+        ALTER TABLE items ENABLE ALWAYS TRIGGER widen""")
+    postgres_link.publisher.execute("INSERT INTO items VALUES (1)")
+    postgres_link.subscribe("TABLE items")
+    postgres_link.wait_for_error("ALTER TABLE in a function")

@@ -48,10 +48,12 @@ def test_copy_is_one_statement_whose_events_can_spill(session):
     assert session.execute("SELECT count(*), sum(amount) FROM history").fetchone() == (20001, 20000)
 
 
-def test_deferred_trigger_runs_as_the_role_that_made_the_change(session):
+@pytest.mark.parametrize("statement, expected_state", [
+    ("", "42501"), ("REVOKE ALL ON items FROM guest; DROP ROLE guest", "42704")])
+def test_deferred_trigger_runs_as_the_role_that_made_the_change(session, statement, expected_state):
     session.execute("CREATE ROLE guest; GRANT INSERT ON items TO guest; SET ROLE guest;"
-                    "INSERT INTO items VALUES (1); RESET ROLE")
-    assert capture_sql_state(session, "SET CONSTRAINTS ALL IMMEDIATE") == "42501"
+                    f"INSERT INTO items VALUES (1); RESET ROLE; {statement}")
+    assert capture_sql_state(session, "SET CONSTRAINTS ALL IMMEDIATE") == expected_state
 
 
 def test_concurrent_increments_each_see_their_own_value(node):

@@ -17,6 +17,8 @@ class BackgroundSession final : public sql::SessionContext {
             database,
             {.term = term, .index_evaluator = index_evaluator_.get(), .is_maintenance = true}) {
     set_replica(true);
+    // A subscription's writer keeps a table's definition while its triggers run.
+    get_nesting().restriction = sql::RoutineRestriction::kNoSchemaChange;
   }
 
   const sql::FunctionRegistry& get_functions() const override { return engine_.get_functions(); }

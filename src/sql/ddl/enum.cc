@@ -77,6 +77,7 @@ void drop_dependent_parts(Table table, const catalog::Enum& type, Context& conte
     return list_cast_types(expression, context).contains(type.oid);
   };
   std::erase_if(table.checks, [&](const auto& check) { return uses_type(check.expression); });
+  std::erase_if(table.triggers, [&](const auto& trigger) { return uses_type(trigger.condition); });
   std::erase_if(table.indexes, [&](const catalog::Index& index) {
     return uses_type(index.predicate) ||
            std::ranges::any_of(index.elements, uses_type, &catalog::IndexElement::expression);

@@ -4,6 +4,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "runtime/task.h"
+#include "sql/access/privileges.h"
 #include "sql/functions/routine_runner.h"
 #include "transaction/transaction.h"
 #include "types/row_codec.h"
@@ -73,6 +74,10 @@ void fire_event(const TriggerEvent& event, const Table& table, const Trigger& tr
     session.set_acting_owner(owner_oid);
   };
   if (event.role_oid != session.get_role_oid()) {
+    if (find_role(*session.get_transaction().get_catalog(), event.role_oid) == nullptr) {
+      throw Error(sql_state::kUndefinedObject,
+                  "the role that queued trigger \"{}\" has been dropped", trigger.name);
+    }
     session.set_acting_owner(event.role_oid);
   }
   session.get_routine_runner().call_trigger(

@@ -222,7 +222,7 @@ void Invocation::check_permitted(const Plan* plan, const Node& statement) const 
   if (plan != nullptr && restriction >= (plan->is_ddl() ? RoutineRestriction::kNoSchemaChange
                                                         : RoutineRestriction::kNoWrite)) {
     throw_unsupported(fmt::format(
-        "{} in a function that a schema change or a referential action has called", get_name()));
+        "{} in a function of a schema change, referential action or subscription", get_name()));
   }
 }
 

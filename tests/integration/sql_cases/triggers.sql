@@ -81,6 +81,10 @@ DROP FUNCTION tr_note
 DROP FUNCTION tr_is_positive
 ALTER TABLE tr DROP name CASCADE; SELECT tgname FROM pg_trigger WHERE tgrelid = 'tr'::regclass
 DROP TRIGGER whole ON tr; DROP TRIGGER bare ON tr
+CREATE TYPE tr_mood AS ENUM ('calm'); CREATE TRIGGER typed AFTER UPDATE ON tr FOR EACH ROW WHEN (NEW.id::text <> 'calm'::tr_mood::text) EXECUTE FUNCTION tr_note()
+ALTER TYPE tr_mood RENAME TO tr_state; UPDATE tr SET cost = 1 WHERE id = 1; SELECT tr_take()
+DROP TYPE tr_state
+DROP TYPE tr_state CASCADE; SELECT count(*) FROM pg_trigger WHERE tgrelid = 'tr'::regclass
 -- Referential actions.
 CREATE TABLE tr_child (id int PRIMARY KEY, parent_id int REFERENCES tr ON DELETE CASCADE ON UPDATE CASCADE); INSERT INTO tr_child VALUES (1, 1), (2, 2)
 CREATE TRIGGER a BEFORE UPDATE OR DELETE ON tr_child EXECUTE FUNCTION tr_note(); CREATE TRIGGER b BEFORE UPDATE OR DELETE ON tr_child FOR EACH ROW EXECUTE FUNCTION tr_note(); CREATE TRIGGER c AFTER UPDATE OF parent_id OR DELETE ON tr_child FOR EACH ROW EXECUTE FUNCTION tr_note(); CREATE TRIGGER d AFTER UPDATE OR DELETE ON tr_child EXECUTE FUNCTION tr_note()
