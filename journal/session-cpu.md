@@ -106,7 +106,7 @@ In one of them the p99.9 in switches exceeded 1.2 times that between them.
   row from RocksDB.
 - With 64 sessions the warehouse uses only 7 of 32 cores, and reaches 1.3 times PostgreSQL's rate with a third
   of its CPU time. A backlog of 8 statements per thread delays each round trip while row locks are held.
-  Waking threads by the backlog's age might raise that rate at some cost in CPU time; this was not tried.
+  Waking threads earlier [later raised that rate](peak-day-cpu.md#few-sessions-with-many-statements), at a cost in CPU time.
 - The pipelined ledger reached 60,000/s instead of 100,000 in the checked run, in which pgbench wrote its log
   to the servers' disk. We suspected that log, but a run (`2f34b4c:journal/runs-0.2.0-loopback.md`) with
   `--client-directory` reached 57,804. The cause is unknown.
