@@ -230,6 +230,16 @@ class StockRead(Operation):
 
 
 @dataclass(kw_only=True)
+class IndexRead(Operation):
+    """The same aggregates of one snapshot, from the table and through the index of `column`."""
+
+    column: str
+    table_result: list = field(default_factory=list)
+    index_result: list = field(default_factory=list)
+    uses_index: bool = False
+
+
+@dataclass(kw_only=True)
 class ReplicatedWrite(Operation):
     """A statement of tests.integration.backfill_load."""
 

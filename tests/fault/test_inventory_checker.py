@@ -6,7 +6,7 @@ import types
 
 import pytest
 
-from tests.fault.history import (ERROR, UNKNOWN, Creation, Fault, History, Movement,
+from tests.fault.history import (ERROR, UNKNOWN, Creation, Fault, History, IndexRead, Movement,
                                  ReplicaComparison, ReplicaStream, StockRead)
 from tests.fault.inventory.checker import check_inventory
 from tests.fault.inventory.replicas import Replica
@@ -81,6 +81,7 @@ def test_correct_history_passes():
     ("P1", "skips", [build_stream(TRANSACTIONS[0], TRANSACTIONS[2])]),
     ("P1", "repeats", [build_stream(TRANSACTIONS[0], TRANSACTIONS[0])]),
     ("P1", "too early", [build_stream(*TRANSACTIONS, requested_lsn=100)]),
+    ("valid indexes", "differs", [IndexRead(column="code", table_result=[2], index_result=[1])]),
     ("P2", "without a cause", [build_stream(**INVALIDATION)]),
     ("no lost slot", "did not find", [build_stream(sqlstate="42704", is_on_primary=True)])])
 def test_violation_is_detected(guarantee, description, operations):

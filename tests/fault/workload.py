@@ -14,7 +14,7 @@ from tests.fault import member_lists, slot_clients, table_clients
 from tests.fault.datasets import clients as dataset_clients
 from tests.fault.datasets.consumer import DatasetConsumer
 from tests.fault.history import HistoryWriter
-from tests.fault.inventory import replicas, reservations
+from tests.fault.inventory import indexes, replicas, reservations
 from tests.fault.session import RETRY_INTERVAL, Session, ignore_database_errors
 
 WRITERS_PER_NODE = 6
@@ -62,7 +62,7 @@ class Workload:
             if self._is_extended:
                 session.execute(dataset_clients.SCHEMA)
             if self._has_inventory:
-                session.execute(f"{reservations.SCHEMA}; {replicas.SCHEMA}")
+                session.execute(f"{reservations.SCHEMA}; {replicas.SCHEMA}; {indexes.SCHEMA}")
         self._wait_for_replay()
         for node in range(len(self.dsns)):
             self._start_process("writers", Workload._run_table_clients, node)
@@ -74,7 +74,8 @@ class Workload:
             self._start_process("writers", Workload._run_table_clients, None)
         if self._has_inventory:
             for node in [*range(len(self.dsns))] + [None] * bool(self._gateway):
-                self._start_process("writers", Workload._run_clients, node, reservations.CLIENTS)
+                self._start_process("writers", Workload._run_clients, node,
+                                    reservations.CLIENTS + indexes.CLIENTS * (node is not None))
             self._start_process("consumers", replicas.run_rounds)
         for index, name in enumerate(self._consumer_names):
             self._start_process("consumers", slot_clients.run_continuous_consumer,

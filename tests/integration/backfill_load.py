@@ -32,7 +32,7 @@ STATEMENTS = {
     "SELECT walshift_resync_table('{slot}', 'items')": 4}
 
 
-def draw_statement(generator, slot_names):
-    [statement] = generator.choices(list(STATEMENTS), list(STATEMENTS.values()))
+def draw_statement(generator, slot_names, statements=STATEMENTS):
+    [statement] = generator.choices(list(statements), list(statements.values()))
     return statement.format(a=generator.randrange(600), b=generator.randrange(600, 0, -1),
                             slot=generator.choice(slot_names))

@@ -1,12 +1,12 @@
-"""Checks the reservations and the replicas of a history."""
+"""Checks the reservations, replicas and indexes of a history."""
 
 import bisect
 import collections
 import itertools
 import math
 
-from tests.fault.history import (ERROR, SUCCESS, Creation, Fault, Movement, ReplicaComparison,
-                                 ReplicaStream, StockRead, Violation)
+from tests.fault.history import (ERROR, SUCCESS, Creation, Fault, IndexRead, Movement,
+                                 ReplicaComparison, ReplicaStream, StockRead, Violation)
 from tests.fault.inventory.reservations import INITIAL_QUANTITY, MAX_QUANTITY
 from tests.integration.strict_consumer import BACKFILL_XID
 
@@ -25,7 +25,7 @@ def check_inventory(history):
         yield from itertools.chain(checker.check_quantities(), checker.check_visibility(),
                                    checker.check_replicated_stock())
     yield from itertools.chain(check_replica_rows(history), check_replica_streams(history),
-                               check_replica_errors(history))
+                               check_replica_errors(history), check_indexes(history))
 
 
 class StockChecker:
@@ -91,6 +91,12 @@ class StockChecker:
     def _sum_movements(self, ids):
         return (INITIAL_QUANTITY + sum(self.movements[each].amount for each in ids
                                        if each in self.movements), len(ids))
+
+
+def check_indexes(history):
+    for read in history.select(IndexRead, SUCCESS):
+        if read.index_result != read.table_result:
+            yield Violation("valid indexes", f"{read} differs between the index and the table")
 
 
 def check_replica_rows(history):

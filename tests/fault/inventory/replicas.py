@@ -27,6 +27,9 @@ SCHEMA = f"{backfill_load.SCHEMA}, stock"
 WAL2JSON_OPTIONS = {"add-tables": "public.items,public.parts,public.keyless,public.stock"}
 MAX_ROUND_SECONDS = 20
 WRITER_COUNT = 2
+KEYED_TABLES = ["items", "parts", "stock"]
+SPLIT_PROBABILITY = 0.04
+MAX_SHARD_COUNT = 4
 # The writers' conflicts, and the resync of a slot that is invalid or has not been read yet.
 EXPECTED_WRITE_ERRORS = (psycopg2.errors.UniqueViolation, psycopg2.errors.DeadlockDetected,
                          psycopg2.errors.ObjectNotInPrerequisiteState)
@@ -50,6 +53,15 @@ def retry_on_primary(workload, function):
         time.sleep(RETRY_INTERVAL)
 
 
+def record_creation(session, shard):
+    session.execute("SET logical_slot_shard = %s", "/".join(map(str, shard or [])))
+    return session.record(Creation(slot=f"{SLOT_PREFIX}{next(slot_numbers)}"))
+
+
+def format_shard_condition(shard):
+    return "walshift_compute_shard({1}, id) = {0}".format(*shard) if shard else "true"
+
+
 class Replica(StrictConsumer):
     """`shard` is an index and a count, or None. Records the transactions that it receives."""
 
@@ -59,22 +71,42 @@ class Replica(StrictConsumer):
         self._workload, self._shard = workload, shard
         self._is_usable = True
         self._stream = None
+        self._split_lsn = 0
 
     def create_recorded_slot(self):
         """A slot whose creation has an unknown outcome is left to the end of the round."""
         while not self.slot_name:
             with ignore_database_errors(), open_random_session(self._workload) as session:
-                session.execute("SET logical_slot_backfill = on; SET logical_slot_shard = %s",
-                                "/".join(map(str, self._shard or [])))
-                creation = Creation(slot=f"{SLOT_PREFIX}{next(slot_numbers)}")
-                with session.record(creation):
+                session.execute("SET logical_slot_backfill = on")
+                with record_creation(session, self._shard) as creation:
                     session.execute("SELECT pg_create_logical_replication_slot(%s, %s)",
                                     creation.slot, self.plugin)
                 self.slot_name = creation.slot
             time.sleep(RETRY_INTERVAL)
 
+    def _split_slot(self, session):
+        """Continues with a copy of the slot that has half of its rows."""
+        index, count = self._shard or (0, 1)
+        shard = index + random.choice([0, count]), 2 * count
+        keys = {table: {str(key) for key, in session.execute(
+            f"SELECT id FROM unnest(%s::int[]) id WHERE {format_shard_condition(shard)}",
+            [int(key) for key, in self.list_rows(table, ["id"])])} for table in KEYED_TABLES}
+        with record_creation(session, shard) as creation:
+            try:
+                session.execute("SELECT pg_copy_logical_replication_slot(%s, %s)",
+                                self.slot_name, creation.slot)
+            except psycopg2.errors.ObjectNotInPrerequisiteState:
+                creation.outcome = ERROR
+                return True  # The next stream records the invalidation.
+        self.slot_name, self._shard, self._split_lsn = creation.slot, shard, self.applied_lsn
+        for table in KEYED_TABLES:
+            self.retain_rows(table, keys[table])
+        return True
+
     def consume_until(self, is_finished):
         while self._is_usable and not is_finished():
+            if random.random() < SPLIT_PROBABILITY and (self._shard or (0, 1))[1] < MAX_SHARD_COUNT:
+                retry_on_primary(self._workload, self._split_slot)
             is_replication = random.random() < 0.7
             with (ignore_database_errors(),
                   open_random_session(self._workload, is_replication) as session):
@@ -89,7 +121,7 @@ class Replica(StrictConsumer):
         """Returns False if a write with an unknown outcome has committed meanwhile."""
         start_time, tables = time.monotonic(), self._read_tables(session)
         items = [item for item, in session.execute(
-            f"SELECT id FROM stock WHERE {self._format_shard_condition()}")]
+            f"SELECT id FROM stock WHERE {format_shard_condition(self._shard)}")]
         while self._is_usable and self.poll_changes(session, "get", None):
             pass
         if not self._is_usable:
@@ -108,15 +140,12 @@ class Replica(StrictConsumer):
                         self.list_rows("stock", ["id", "quantity", "movement_count"])]))
         return True
 
-    def _format_shard_condition(self):
-        return ("walshift_compute_shard({1}, id) = {0}".format(*self._shard) if self._shard
-                else "true")
-
     def _read_tables(self, session):
         """Returns the column names and rows of each. SQL cannot tell a keyless row's shard."""
         tables = {}
         for table in set(backfill_load.TABLES) - ({"keyless"} if self._shard else set()):
-            rows = session.execute(f"SELECT * FROM {table} WHERE {self._format_shard_condition()}")
+            rows = session.execute(
+                f"SELECT * FROM {table} WHERE {format_shard_condition(self._shard)}")
             tables[table] = [column.name for column in session.cursor.description], (
                 collections.Counter(tuple(None if value is None else str(value) for value in row)
                                     for row in rows))
@@ -139,7 +168,13 @@ class Replica(StrictConsumer):
     def _apply_transaction(self, end_lsn, events):
         self._stream.transactions.append(
             (end_lsn, events[0][1].row, zlib.crc32(repr(events).encode())))
-        super()._apply_transaction(end_lsn, events)
+        # Before a split, the consumer got more of each transaction.
+        if end_lsn > self._split_lsn:
+            super()._apply_transaction(end_lsn, events)
+
+    def _apply_event(self, event):
+        if not self._split_lsn or event.table in KEYED_TABLES:
+            super()._apply_event(event)
 
     def poll_changes(self, session, verb, row_limit):
         """Returns whether the result has a chunk or a resync."""
@@ -167,13 +202,14 @@ class Replica(StrictConsumer):
                 select.select([cursor], [], [], 0.05)
 
 
-def run_writer(workload, slot_names, is_finished):
+def run_writer(workload, replicas, statements, is_finished):
     def write_statements(session):
         while not is_finished():
             time.sleep(random.uniform(0, 0.04) * workload.slowdown)
             with session.record(ReplicatedWrite()) as write:
                 try:
-                    session.execute(backfill_load.draw_statement(random, slot_names))
+                    session.execute(backfill_load.draw_statement(
+                        random, [replica.slot_name for replica in replicas], statements))
                 except EXPECTED_WRITE_ERRORS:
                     write.outcome = ERROR
         return True
@@ -191,6 +227,9 @@ def run_round(workload):
     def is_finished():
         return time.monotonic() > end_time or workload.is_stopping("consumers")
 
+    # With all of them, frequent resyncs would replace wrong rows before the comparison.
+    statements = {statement: weight for statement, weight in backfill_load.STATEMENTS.items()
+                  if weight >= 20 or random.random() < 0.4}
     shard_count = random.randint(2, 3)
     # The slots of one format can share decoded output.
     replicas = [Replica(workload, random.choice(["pgoutput"] * 3 + ["wal2json_1", "wal2json_2"]),
@@ -199,8 +238,7 @@ def run_round(workload):
     with futures.ThreadPoolExecutor(len(replicas) + WRITER_COUNT) as executor:
         list(executor.map(Replica.create_recorded_slot, replicas))
         end_time = time.monotonic() + random.uniform(2, MAX_ROUND_SECONDS)
-        slot_names = [replica.slot_name for replica in replicas]
-        for future in [*(executor.submit(run_writer, workload, slot_names, is_finished)
+        for future in [*(executor.submit(run_writer, workload, replicas, statements, is_finished)
                          for _ in range(WRITER_COUNT)),
                        *(executor.submit(each.consume_until, is_finished) for each in replicas)]:
             future.result()
