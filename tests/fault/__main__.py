@@ -25,7 +25,7 @@ def parse_options():
         command.add_argument("--extended", action=argparse.BooleanOptionalAction, default=False,
                              help="add DDL, large transactions, foreign keys and member lists")
         command.add_argument("--inventory", action="store_true",
-                             help="add reservations, index builds, backfills and shards")
+                             help="add reservations, triggers, index builds, backfills and shards")
 
     def add_local_command(name, function, count=None, **load):
         command = add_command(name, function)

@@ -221,7 +221,7 @@ class Movement(Operation):
 
 @dataclass(kw_only=True)
 class StockRead(Operation):
-    """One statement's (item, quantity, movement_count, movement ids) rows."""
+    """One statement's (item, quantity, movement_count, movement ids, audit_count, audit ids)."""
 
     rows: list = field(default_factory=list)
     # The open transaction that contains the read, after its update.

@@ -44,7 +44,7 @@ def test_ddl_large_transactions_and_foreign_keys_survive_faults(walshift_binary)
 
 
 def test_reservations_backfills_and_shards_survive_faults(walshift_binary):
-    names = "kill:primary switchover:standby flip_extent:standby"
+    names = "kill:primary switchover:standby kill:all"
     run_scenario(walshift_binary, "random", "--inventory", "--max-seconds=3",
                  *(f"--fault={name}" for name in names.split()))
 

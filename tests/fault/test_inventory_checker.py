@@ -25,9 +25,13 @@ def build_movement(number, **fields):
         end_time=10 * number + 2), **fields)
 
 
-def build_read(ids, time, quantity=None, **fields):
-    return StockRead(rows=[(ITEM, 6 - len(ids) if quantity is None else quantity, len(ids), ids)],
-                     start_time=time, end_time=time, **fields)
+def build_read(ids, time, quantity=None, audit=None, **fields):
+    """Only movement 4 fires the triggers."""
+    audit = audit or ((0, []) if 4 not in ids else (0, [4]) if fields.get("movement_id") == 4
+                      else (1, [-4, 4]))
+    quantity = 6 - len(ids) if quantity is None else quantity
+    return StockRead(rows=[(ITEM, quantity, len(ids), ids, *audit)], start_time=time,
+                     end_time=time, **fields)
 
 
 def build_stream(*transactions, slot="search", **fields):
@@ -81,6 +85,10 @@ def test_correct_history_passes():
     ("P1", "skips", [build_stream(TRANSACTIONS[0], TRANSACTIONS[2])]),
     ("P1", "repeats", [build_stream(TRANSACTIONS[0], TRANSACTIONS[0])]),
     ("P1", "too early", [build_stream(*TRANSACTIONS, requested_lsn=100)]),
+    ("triggers", "audit rows", [build_read([1], 40, audit=(1, []))]),
+    *(("triggers", "audit rows", [build_movement(4, outcome=ERROR),
+                                  build_read([1, 4], 41, audit=audit, movement_id=4)])
+      for audit in [(0, []), (0, [4, 4]), (1, [-4, 4])]),
     ("valid indexes", "differs", [IndexRead(column="code", table_result=[2], index_result=[1])]),
     ("P2", "without a cause", [build_stream(**INVALIDATION)]),
     ("no lost slot", "did not find", [build_stream(sqlstate="42704", is_on_primary=True)])])

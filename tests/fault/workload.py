@@ -14,7 +14,7 @@ from tests.fault import member_lists, slot_clients, table_clients
 from tests.fault.datasets import clients as dataset_clients
 from tests.fault.datasets.consumer import DatasetConsumer
 from tests.fault.history import HistoryWriter
-from tests.fault.inventory import indexes, replicas, reservations
+from tests.fault.inventory import indexes, replicas, reservations, triggers
 from tests.fault.session import RETRY_INTERVAL, Session, ignore_database_errors
 
 WRITERS_PER_NODE = 6
@@ -62,7 +62,8 @@ class Workload:
             if self._is_extended:
                 session.execute(dataset_clients.SCHEMA)
             if self._has_inventory:
-                session.execute(f"{reservations.SCHEMA}; {replicas.SCHEMA}; {indexes.SCHEMA}")
+                for module in reservations, replicas, indexes, triggers:
+                    session.execute(module.SCHEMA)
         self._wait_for_replay()
         for node in range(len(self.dsns)):
             self._start_process("writers", Workload._run_table_clients, node)

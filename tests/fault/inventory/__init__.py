@@ -1,4 +1,4 @@
-"""The workload of `--inventory`: reservations, index builds, and consumers of backfills and shards.
+"""The workload of `--inventory`: reservations, triggers, index builds, backfills and shards.
 
 It needs cluster version 4.
 """

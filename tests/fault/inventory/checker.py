@@ -1,4 +1,4 @@
-"""Checks the reservations, replicas and indexes of a history."""
+"""Checks the reservations, triggers, indexes and replicas of a history."""
 
 import bisect
 import collections
@@ -8,6 +8,7 @@ import math
 from tests.fault.history import (ERROR, SUCCESS, Creation, Fault, IndexRead, Movement,
                                  ReplicaComparison, ReplicaStream, StockRead, Violation)
 from tests.fault.inventory.reservations import INITIAL_QUANTITY, MAX_QUANTITY
+from tests.fault.inventory.triggers import AUDIT_INTERVAL
 from tests.integration.strict_consumer import BACKFILL_XID
 
 
@@ -25,7 +26,8 @@ def check_inventory(history):
         yield from itertools.chain(checker.check_quantities(), checker.check_visibility(),
                                    checker.check_replicated_stock())
     yield from itertools.chain(check_replica_rows(history), check_replica_streams(history),
-                               check_replica_errors(history), check_indexes(history))
+                               check_replica_errors(history), check_indexes(history),
+                               check_triggers(history))
 
 
 class StockChecker:
@@ -34,9 +36,9 @@ class StockChecker:
     def __init__(self, history, final_rows):
         self.history = history
         self.movements = {each.id: each for each in history.select(Movement)}
-        self.item_commits = {item: ids for item, _, _, ids in final_rows}
+        self.item_commits = {item: ids for item, _, _, ids, *_ in final_rows}
         self.committed_ids = set().union(*self.item_commits.values())
-        self.rows = [(read, *row) for read in history.select(StockRead, SUCCESS)
+        self.rows = [(read, *row[:4]) for read in history.select(StockRead, SUCCESS)
                      for row in read.rows]
 
     def check_movements(self):
@@ -91,6 +93,16 @@ class StockChecker:
     def _sum_movements(self, ids):
         return (INITIAL_QUANTITY + sum(self.movements[each].amount for each in ids
                                        if each in self.movements), len(ids))
+
+
+def check_triggers(history):
+    """A movement has each trigger's effects once, and the deferred one's only at its commit."""
+    for read in history.select(StockRead, SUCCESS):
+        for _, _, _, movement_ids, audit_count, audit_ids in read.rows:
+            ids = [each for each in movement_ids if each % AUDIT_INTERVAL == 0]
+            deferred_ids = [-each for each in ids if each != read.movement_id]
+            if (audit_count, sorted(audit_ids)) != (len(deferred_ids), sorted(ids + deferred_ids)):
+                yield Violation("triggers", f"{read} has other audit rows than its movements")
 
 
 def check_indexes(history):

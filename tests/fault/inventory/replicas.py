@@ -25,6 +25,7 @@ from tests.integration.strict_consumer import BACKFILL_XID, StrictConsumer
 SLOT_PREFIX = "replica_"
 SCHEMA = f"{backfill_load.SCHEMA}, stock"
 WAL2JSON_OPTIONS = {"add-tables": "public.items,public.parts,public.keyless,public.stock"}
+MIN_ROUND_SECONDS = 2  # Long enough for slot_clients.check_level to notice the slots.
 MAX_ROUND_SECONDS = 20
 WRITER_COUNT = 2
 KEYED_TABLES = ["items", "parts", "stock"]
@@ -225,7 +226,8 @@ def drop_slots(session):
 
 def run_round(workload):
     def is_finished():
-        return time.monotonic() > end_time or workload.is_stopping("consumers")
+        return time.monotonic() - start_time > (
+            MIN_ROUND_SECONDS if workload.is_stopping("consumers") else duration)
 
     # With all of them, frequent resyncs would replace wrong rows before the comparison.
     statements = {statement: weight for statement, weight in backfill_load.STATEMENTS.items()
@@ -237,7 +239,8 @@ def run_round(workload):
                 for shard in [None, None, *((index, shard_count) for index in range(shard_count))]]
     with futures.ThreadPoolExecutor(len(replicas) + WRITER_COUNT) as executor:
         list(executor.map(Replica.create_recorded_slot, replicas))
-        end_time = time.monotonic() + random.uniform(2, MAX_ROUND_SECONDS)
+        start_time = time.monotonic()
+        duration = random.uniform(MIN_ROUND_SECONDS, MAX_ROUND_SECONDS)
         for future in [*(executor.submit(run_writer, workload, replicas, statements, is_finished)
                          for _ in range(WRITER_COUNT)),
                        *(executor.submit(each.consume_until, is_finished) for each in replicas)]:
@@ -248,7 +251,6 @@ def run_round(workload):
 
 def run_rounds(workload):
     """The pauses let the cluster return to lean mode."""
-    run_round(workload)
     while not workload.is_stopping("consumers"):
-        time.sleep(random.uniform(0, 4))
         run_round(workload)
+        time.sleep(0 if workload.is_stopping("consumers") else random.uniform(0, 4))

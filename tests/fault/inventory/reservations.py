@@ -16,12 +16,14 @@ MAX_QUANTITY = 12
 SCHEMA = f"""
     CREATE TABLE stock (id int PRIMARY KEY,
                         quantity bigint CHECK (quantity BETWEEN 0 AND {MAX_QUANTITY}),
-                        movement_count numeric);
+                        movement_count numeric, audit_count int DEFAULT 0);
     ALTER TABLE stock ALTER quantity SET (reservable = true),
-                      ALTER movement_count SET (reservable = true);
+                      ALTER movement_count SET (reservable = true),
+                      ALTER audit_count SET (reservable = true);
     CREATE TABLE movements (item int REFERENCES stock, id bigint, PRIMARY KEY (item, id))"""
 READ_STOCK = ("SELECT id, quantity, movement_count::int, "
-              "ARRAY(SELECT id FROM movements WHERE item = stock.id) FROM stock")
+              "ARRAY(SELECT id FROM movements WHERE item = stock.id), audit_count, "
+              "ARRAY(SELECT id FROM audit_rows WHERE item = stock.id) FROM stock")
 # The first two can take a reservation, and the others wait for the row's reservations.
 UPDATE_SUFFIXES = {"": 8, f"AND quantity + %(amount)s BETWEEN 0 AND {MAX_QUANTITY}": 8,
                    "RETURNING quantity": 1, "AND quantity * quantity >= 0": 1}
