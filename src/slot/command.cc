@@ -80,11 +80,11 @@ bool is_session_ended(const Slot& slot, const Command& command) {
   if (command.operation == Operation::kRestore) {
     return session.is_set();
   }
-  if (command.is_temporary && slot.is_temporary && slot.state == State::kReady) {
-    return false;
+  if (command.operation == Operation::kEndSession) {
+    return session == command.session;
   }
-  return command.operation == Operation::kEndSession ? session == command.session
-                                                     : session.node_id == command.session.node_id;
+  const bool is_kept = command.is_temporary && slot.is_temporary && slot.state == State::kReady;
+  return !is_kept && session.node_id == command.session.node_id;
 }
 
 std::string describe_command(const Command& command) {
