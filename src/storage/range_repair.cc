@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "common/crypto.h"
 #include "common/format_version.h"
 #include "common/injection.h"
 #include "common/log.h"
@@ -22,6 +23,11 @@ namespace fs = std::filesystem;
 
 constexpr size_t kFrameHeaderSize = sizeof(uint32_t) + sizeof(uint64_t);
 constexpr size_t kMaxBatchSize = size_t{1} << 20;
+
+// A table file ends with 40 bytes for two short block handles, a version (4) and a magic number
+// (8). RocksDB ignores the padding after the handles.
+constexpr size_t kRevisionSize = 8;
+constexpr size_t kRevisionOffsetFromEnd = kRevisionSize + 12;
 
 Path get_repair_directory(const Path& store_directory) { return store_directory / "repair"; }
 
@@ -82,6 +88,8 @@ void empty_damaged_blocks(const DamagedFile& damaged) {
   for (const BlockExtent& block : damaged.blocks) {
     file.write_at(block.offset, make_empty_block(block.size));
   }
+  // Backups and seeds identify a file by its end, and other nodes can still have the original.
+  file.write_at(file.get_size() - kRevisionOffsetFromEnd, generate_random_bytes(kRevisionSize));
   file.sync();
 }
 

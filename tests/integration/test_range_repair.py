@@ -3,14 +3,16 @@
 import contextlib
 import hashlib
 import random
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from harness.system import wait_until
-from tests.integration.archive_support import change_setting, read_metric
+from harness.system import run_command, wait_until
+from tests.integration.archive_support import (change_setting, create_backup, read_metric,
+                                               restore_cluster)
 from tests.integration.node_support import (flip_bit, remove_parity, suspend_statistics,
                                             write_stable_table_file)
 from tests.integration.slot_support import hold_injection_point
@@ -191,6 +193,29 @@ def test_range_is_assembled_from_two_damaged_peers(start_cluster):
             node.execute("SELECT max(label) FROM second")
         wait_for_repair(node)
     check_rows(cluster, model)
+
+
+def test_incremental_backup_does_not_take_a_repaired_file_for_its_original(start_cluster, tmp_path):
+    cluster = start_cluster(3, SETTINGS)
+    create_tables(cluster)
+    repaired_node, seeded_node = cluster.get_standbys()
+    seeded_node.stop()
+    shutil.rmtree(seeded_node.directory)
+    run_command(cluster.binary, "backup", "seed", "--backup-directory",
+                create_backup(repaired_node, tmp_path / "seed"), "--node", seeded_node.name,
+                "--data-directory", cluster.directory)
+    seeded_node.start()
+    cluster.wait_for_recovery()
+    path = find_table_file(repaired_node, "second")
+    zero_extent(path)
+    change_setting(repaired_node, "background_scan_rate", "1GB")
+    wait_for_repair(repaired_node)
+    cluster.wait_for_recovery()
+    previous = create_backup(repaired_node, tmp_path / "previous")
+    backup = create_backup(seeded_node, tmp_path / "next", "--previous-backup", previous)
+    for directory in previous, backup:
+        with restore_cluster(cluster.binary, directory) as restored:
+            assert restored.nodes[0].fetch_value("SELECT count(label) FROM second") == ROW_COUNT
 
 
 def test_cluster_starts_although_each_node_lacks_another_file(start_cluster):
