@@ -51,6 +51,15 @@ On a standby with 3 GB of rows, at a load average over 100, one run each:
 - A table file that was truncated while open aborted the process, in an assertion of RocksDB's readahead.
 - With `scale_divisor`, the scaled write rate made the tests take 30-60 s per seed, hence `scales_rates`.
 
+## What a review found
+
+- **A non-voter supplied external values that it had erased.** It gives up cluster slots by itself, and is tried before
+  the primary. The recipient installed 12 bytes in place of 400 kB, and its next read of the slot invalidated that for
+  the whole cluster. A source that lacks a slot's WAL or values now refuses ranges of values. It still sends rows,
+  since it may have their only good copy.
+- **A repair without space filled the disk and retried forever,** with a frozen store, because it took 53100 for the
+  peer's failure. It now becomes a reseed, which can replace the store in place.
+
 ## Not built
 
 Corrupt WAL still costs a reseed, although its bytes are the same on all nodes. A lost file of an upper level could be

@@ -491,9 +491,7 @@ void Node::discard_store() {
   options_.on_reopen_required();
 }
 
-void Node::send_key_range(replication::Channel& channel) {
-  node::send_key_range(channel, database_);
-}
+void Node::send_key_range(replication::Channel& channel) { node::send_key_range(channel, *this); }
 
 std::unique_ptr<Node> open_node(const NodeOptions& options) {
   if (is_store_discarded.exchange(false)) {

@@ -8,6 +8,7 @@
 
 #include "common/injection.h"
 #include "common/log.h"
+#include "node/disk_space.h"
 #include "node/node.h"
 #include "replication/failure_log.h"
 #include "storage/range_repair.h"
@@ -32,7 +33,8 @@ Lsn get_min_consistent_lsn(const storage::Store& store) {
 
 }  // namespace
 
-void send_key_range(replication::Channel& channel, const transaction::Database& database) {
+void send_key_range(replication::Channel& channel, Node& node) {
+  const transaction::Database& database = node.get_database();
   ByteReader request(channel.read_frame(kIdleTimeout), sql_state::kProtocolViolation);
   storage::KeyRange range{std::string(request.read_string()), std::string(request.read_string())};
   const Lsn min_lsn =
@@ -45,6 +47,11 @@ void send_key_range(replication::Channel& channel, const transaction::Database& 
   if (snapshot->lsn < min_lsn) {
     throw Error(sql_state::kCannotConnectNow, "cannot send rows as of {}: replay is at {}",
                 format_lsn(min_lsn), format_lsn(snapshot->lsn));
+  }
+  // After the snapshot, which has no later erasure.
+  if (transaction::has_only_values(range) && node.get_slot_service().lacks_slot_wal()) {
+    throw Error(sql_state::kObjectNotInPrerequisiteState,
+                "cannot send external values: this node may lack some that a slot needs");
   }
   transaction::check_no_incomplete_load(database.get_store(), snapshot->rows, range);
   std::string frame;
@@ -88,7 +95,8 @@ void RangeRepairer::run_attempts() {
       failure_log.report_failure(
           "repairing key ranges",
           error != nullptr ? *error : Error(sql_state::kIoError, "{}", exception.what()));
-      if (error != nullptr && error->get_state() == sql_state::kDataCorrupted) {
+      if (error != nullptr && (error->get_state() == sql_state::kDataCorrupted ||
+                               error->get_state() == sql_state::kDiskFull)) {
         break;
       }
       if (node_.get_store().is_frozen()) {
@@ -156,6 +164,9 @@ void RangeRepairer::repair_ranges(storage::Damage damage) {
         }
       } catch (const Error& error) {
         runtime::check_interrupts();
+        if (error.get_state() == sql_state::kDiskFull) {
+          throw;
+        }
         failure_logs[peer.id].report_failure(
             fmt::format("copying a key range from node id {}", peer.id), error);
       }
@@ -205,6 +216,19 @@ void RangeRepairer::receive_range(NodeId source_id, storage::RangeRepair& repair
   for (repair.add_rows(frame, position.lsn); !frame.empty(); repair.add_rows(frame, position.lsn)) {
     runtime::check_interrupts();
     frame = channel.read_frame(kIdleTimeout);
+    check_disk_space(repair, frame.size());
+  }
+}
+
+// The installation writes all rows again, and the node cannot open without it. A reseed needs no
+// such space, because it can replace the row store.
+void RangeRepairer::check_disk_space(const storage::RangeRepair& repair, size_t frame_size) const {
+  const uint64_t size = repair.get_size() + (2 * frame_size);
+  if (const uint64_t available_size =
+          get_disk_space(node_.get_store().get_directory()).available_size;
+      size > available_size) {
+    throw Error(sql_state::kDiskFull, "the repair needs {} more bytes, but only {} are available",
+                size, available_size);
   }
 }
 

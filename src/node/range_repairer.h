@@ -9,16 +9,12 @@ struct Damage;
 class RangeRepair;
 }  // namespace walshift::storage
 
-namespace walshift::transaction {
-class Database;
-}
-
 namespace walshift::node {
 
 class Node;
 
 // Answers a peer's request for a key range. Runs in a coroutine.
-void send_key_range(replication::Channel& channel, const transaction::Database& database);
+void send_key_range(replication::Channel& channel, Node& node);
 
 // Replaces the damaged key ranges of a node with its peers' rows, on its own thread, until it is
 // destroyed. It reseeds the node if the damage is of another kind. See journal/block-repair.md.
@@ -33,6 +29,7 @@ class RangeRepairer {
   bool is_current_standby() const;
   void repair_ranges(storage::Damage damage);
   void receive_range(NodeId source_id, storage::RangeRepair& repair);
+  void check_disk_space(const storage::RangeRepair& repair, size_t frame_size) const;
   void pause_as_standby() const;
 
   Node& node_;

@@ -15,8 +15,8 @@ from tests.integration.archive_support import (change_setting, create_backup, re
                                                restore_cluster)
 from tests.integration.node_support import (flip_bit, remove_parity, suspend_statistics,
                                             write_stable_table_file)
-from tests.integration.slot_support import hold_injection_point
-from tests.known_issues.support import launch_node
+from tests.integration.slot_support import create_slot, hold_injection_point
+from tests.known_issues.support import fill_disk, launch_node, restart_on_small_disk
 
 TABLES = ["first", "second", "third"]
 # The rows of the first one share a file with the system keys.
@@ -96,6 +96,17 @@ def wait_for_repair(node):
     wait_until(lambda: "bytes of rows for" in node.read_log(), f"the repair of {node.name}")
 
 
+def start_scan(node):
+    """A node refuses statements once it has found its damage, but also during an election."""
+    def try_start_scan():
+        with contextlib.suppress(psycopg.Error):
+            change_setting(node, "background_scan_rate", "1GB")
+            return True
+        return "key ranges from its peers" in node.read_log()
+
+    wait_until(try_start_scan, f"the scan of {node.name}")
+
+
 def test_bad_blocks_on_all_nodes_disturb_no_session(start_cluster):
     cluster = start_cluster(3, SETTINGS)
     model = create_tables(cluster)
@@ -168,8 +179,7 @@ def test_each_node_loses_other_rows_under_load(start_cluster, shift):
         load = executor.submit(change_rows, cluster, model, stop_event)
         try:
             for node in cluster.nodes:
-                with contextlib.suppress(psycopg.Error):  # It has already found its damage.
-                    change_setting(node, "background_scan_rate", "1GB")
+                start_scan(node)
             for node in cluster.nodes:
                 wait_for_repair(node)
         finally:
@@ -179,6 +189,11 @@ def test_each_node_loses_other_rows_under_load(start_cluster, shift):
 
 
 def test_range_is_assembled_from_two_damaged_peers(start_cluster):
+    def try_find_damage(node):
+        with contextlib.suppress(psycopg.Error):  # An election can be the cause, too.
+            node.execute("SELECT max(label) FROM second")
+        return "key ranges from its peers" in node.read_log()
+
     cluster = start_cluster(3, SETTINGS)
     model = create_tables(cluster)
     cluster.stop()  # Empties the caches.
@@ -189,8 +204,7 @@ def test_range_is_assembled_from_two_damaged_peers(start_cluster):
     cluster.start()
     wait_for_repair(cluster.nodes[2])
     for node in cluster.nodes[:2]:
-        with contextlib.suppress(psycopg.Error):
-            node.execute("SELECT max(label) FROM second")
+        wait_until(lambda: try_find_damage(node), f"a failed read on {node.name}")
         wait_for_repair(node)
     check_rows(cluster, model)
 
@@ -239,10 +253,57 @@ def test_external_values_are_repaired(start_cluster):
     primary.execute(f"INSERT INTO notes SELECT id, {body} FROM generate_series(1, 300) AS id")
     cluster.wait_for_replay()
     zero_extent(write_stable_table_file(node))
-    change_setting(node, "background_scan_rate", "1GB")
+    start_scan(node)
     wait_for_repair(node)
     check_rows(cluster, {})
     assert node.fetch_value(f"SELECT count(*) FROM notes WHERE body = {body}") == 300
+
+
+def test_non_voter_supplies_no_values_once_it_has_given_up_a_slot(start_cluster):
+    def has_given_up_slot():
+        non_voter.execute("CHECKPOINT")
+        return non_voter.get_status()["oldest_lsn"] != slot_lsn
+
+    cluster = start_cluster(3, SETTINGS)
+    primary, [non_voter, node] = cluster.get_primary(), cluster.get_standbys()
+    cluster.run_command("alter-node", "--node", non_voter.name, "--non-voting")
+    non_voter.restart({"max_slot_wal_keep_size": "1MB"})
+    suspend_statistics(primary)
+    body = "(SELECT string_agg(md5((id * 1000 + i)::text), '') FROM generate_series(1, 300) AS i)"
+    primary.execute("CREATE TABLE notes (id int PRIMARY KEY, body text); "
+                    "ALTER TABLE notes REPLICA IDENTITY FULL")
+    primary.execute(f"INSERT INTO notes SELECT id, {body} FROM generate_series(1, 300) AS id")
+    create_slot(primary, "notes")
+    slot_lsn = non_voter.get_status()["oldest_lsn"]
+    primary.execute("DELETE FROM notes")
+    cluster.wait_for_replay()
+    path = write_stable_table_file(node)
+    for _ in range(20):
+        primary.execute("SELECT pg_logical_emit_message(true, 'filler', repeat('x', 1 << 20))")
+    wait_until(has_given_up_slot, "the non-voter to remove the slot's WAL")
+    zero_extent(path)
+    start_scan(node)
+    wait_for_repair(node)
+    check_rows(cluster, {})
+    query = ("SELECT md5(data) FROM pg_logical_slot_peek_changes('notes', NULL, NULL) "
+             "WHERE starts_with(data, 'table')")
+    changes = node.execute(query)
+    assert len(changes) == 300 and changes == primary.execute(query)
+
+
+def test_repair_that_does_not_fit_becomes_a_reseed(start_cluster):
+    cluster = start_cluster(3, SETTINGS)
+    create_tables(cluster)
+    node = cluster.get_standbys()[0]
+    name = find_table_file(node, "second").name
+    directory = restart_on_small_disk(node, 200)
+    fill_disk(directory, 1)
+    path = directory / "store" / name
+    with path.open("r+b") as file:
+        file.write(bytes(path.stat().st_size))
+    start_scan(node)
+    wait_until(lambda: "will replace it with a copy" in node.read_log(), "the reseed's start")
+    assert "the repair needs" in node.read_log()
 
 
 @pytest.mark.parametrize("point", ["repair_before_reopening", "repair_during_install",
