@@ -44,3 +44,8 @@ name would leave the first source's end after the second one's blocks, all with 
 Replacing the store file by file would keep nothing usable, since a store with missing files serves no reads. So the node
 deletes it at once, and takes the existing path of an empty node, which cannot vote. Its WAL stays in quarantine (I8).
 The decision is kept only in memory: a marker file could be obeyed at a later start, when the peers are down.
+
+Two standbys of an idle three-node cluster first deleted their stores at once, since each saw the other connected and no
+commit stalled. That left one copy, and a primary that answered no query. A source now permits one recipient at a time
+to do so, and an empty peer does not count toward the quorum that must commit without the node. Waiting for a commit
+as proof was rejected: an idle cluster would never reseed.

@@ -179,7 +179,9 @@ NodeId Consensus::get_source_id() const {
 
 bool Consensus::can_peers_commit() const {
   return !are_commits_stalled_ && is_quorum(announced_membership_, Quorum::kCommit, [&](NodeId id) {
-    return members_.at(id).is_connected;
+    // An empty peer does not count for a commit, which an idle primary would not reveal.
+    return members_.at(id).is_connected &&
+           primary_history_.get_term_at(members_.at(id).durable_lsn) != 0;
   });
 }
 

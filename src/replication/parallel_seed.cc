@@ -1,5 +1,6 @@
-// After the manifest, the source sends the name of its export (string) and whether it is intact
-// (1). The recipient sends an empty frame each second, and another frame when it has all files.
+// After the manifest, the source sends the name of its export (string) and whether the recipient
+// may discard its row store (1). The recipient sends an empty frame each second, and another frame
+// when it has all files.
 //
 // On a kSeedFiles channel, a request is the export's name and a relative path (strings), and the
 // fingerprint (8) of the recipient's copy if it has one. The reply (1) tells whether that matches.
@@ -177,14 +178,15 @@ void serve_requests(const SeedTransport& transport, const Path& node_directory, 
 
 }  // namespace
 
-SeedTransport make_source_transport(Channel& channel) {
+SeedTransport make_source_transport(Channel& channel, bool permits_discard) {
   SeedTransport transport = make_seed_transport(channel);
   if (channel.get_version() >= kFormatVersion4) {
-    transport.serve_files = [control = transport](const Path& export_directory,
-                                                  const std::function<void()>& check_disk_space) {
+    transport.serve_files = [control = transport, permits_discard](
+                                const Path& export_directory,
+                                const std::function<void()>& check_disk_space) {
       std::string frame;
       ByteWriter(frame).write_string(export_directory.filename().native());
-      ByteWriter(frame).write_fixed(!has_checksum_failure());
+      ByteWriter(frame).write_fixed(permits_discard && !has_checksum_failure());
       control.write_frame(frame);
       while (control.read_frame().empty()) {
         check_disk_space();

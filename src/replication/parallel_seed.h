@@ -7,14 +7,14 @@
 namespace walshift::replication {
 
 // These return make_seed_transport's result for an older peer. The arguments must outlive it.
-SeedTransport make_source_transport(Channel& channel);
+// `permits_discard` lets the recipient delete its row store for the seed, if the source is intact.
+SeedTransport make_source_transport(Channel& channel, bool permits_discard);
 
 struct SeedRecipient {
   // Opens a kSeedFiles channel to the source. Thread-safe.
   std::function<Channel()> connect;
-  // Runs before the first file, and throws unless `size` more bytes fit on the disk. The source is
-  // intact unless it has found corruption.
-  std::function<void(uint64_t size, bool is_source_intact)> prepare_space;
+  // Runs before the first file, and throws unless `size` more bytes fit on the disk.
+  std::function<void(uint64_t size, bool is_discard_permitted)> prepare_space;
 };
 SeedTransport make_recipient_transport(Channel& channel, const SeedRecipient& recipient,
                                        const Listener& listener);

@@ -65,7 +65,10 @@ void Receiver::request_reseed() {
 
 std::optional<std::string> Receiver::find_stall_cause() const {
   const bool is_stalled = failing_since_ < get_monotonic_time() - 4 * options_.election_timeout;
-  return is_stalled ? std::optional(last_failure_) : std::nullopt;
+  // A stream that waits for disk space has a batch, so its source works again.
+  const bool is_paused =
+      options_.disk_ledger != nullptr && options_.disk_ledger->is_stream_paused();
+  return is_stalled && !is_paused ? std::optional(last_failure_) : std::nullopt;
 }
 
 void Receiver::run_stream() {
@@ -171,10 +174,10 @@ void Receiver::accept_seed(const wal::Wal& seed_wal) {
 }
 
 // A node without its store cannot vote, so the peers must commit without it.
-void Receiver::prepare_seed_space(uint64_t size, bool is_source_intact) {
+void Receiver::prepare_seed_space(uint64_t size, bool is_discard_permitted) {
   const auto are_peers_healthy = [&] {
-    return is_source_intact && consensus_.get_primary_id() != kNoNode && !consensus_.is_primary() &&
-           !consensus_.get_conflict() && consensus_.can_peers_commit();
+    return is_discard_permitted && consensus_.get_primary_id() != kNoNode &&
+           !consensus_.is_primary() && !consensus_.get_conflict() && consensus_.can_peers_commit();
   };
   bool does_fit = false;
   run_file_operation([&, can_discard = are_peers_healthy()] {
@@ -204,8 +207,8 @@ void Receiver::download_seed(NodeId source_id) {
   };
   Channel channel = connect(ChannelPurpose::kSeed);
   const SeedRecipient recipient{[&] { return connect(ChannelPurpose::kSeedFiles); },
-                                [&](uint64_t size, bool is_source_intact) {
-                                  prepare_seed_space(size, is_source_intact);
+                                [&](uint64_t size, bool is_discard_permitted) {
+                                  prepare_seed_space(size, is_discard_permitted);
                                   save_seed_source(options_.directory, source_id);
                                 }};
   const ReceivedSeed seed =

@@ -1,5 +1,7 @@
 #include "replication/replicator.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <cstdlib>
 
@@ -29,6 +31,7 @@ namespace {
 constexpr size_t kMaxHandshakeCount = 64;
 constexpr Duration kMembershipChangeTimeout = 10s;
 constexpr Duration kCommitSaveInterval = 1s;
+constexpr Duration kDiscardPermitDuration = 5s;
 constexpr Duration kDiskFullRetryInterval = 200ms;
 
 // The first byte of a frame on a control channel.
@@ -301,16 +304,33 @@ class Replicator::Implementation final : private consensus::Environment {
         case ChannelPurpose::kSeedFiles:
           return send_seed_files(*channel, initial_options_, listener_);
         case ChannelPurpose::kSeed:
-          runtime::pause_at_injection_point("seed_before_sending");
-          check_caught_up();
-          return send_seed(make_source_transport(*channel), channel->get_peer_id(), options_, wal_,
-                           commit_watermark_, listener_,
-                           consensus_.is_primary() ? &seed_state_ : nullptr);
+          return serve_seed(*channel);
       }
     } catch (const Error& error) {
       handshake_count_ -= channel ? 0 : 1;
       accept_failure_log_.report_failure(fmt::format("peer connection from {}", host), error);
     }
+  }
+
+  // Recipients cannot tell that another has no usable row store, so only one at a time may discard
+  // its own. It keeps that permit while it reopens and between its attempts.
+  void serve_seed(Channel& channel) {
+    runtime::pause_at_injection_point("seed_before_sending");
+    check_caught_up();
+    const NodeId recipient_id = channel.get_peer_id();
+    if (discard_permit_.seed_count == 0 && get_monotonic_time() >= discard_permit_.expiry) {
+      discard_permit_.node_id = recipient_id;
+    }
+    const bool has_permit = discard_permit_.node_id == recipient_id;
+    discard_permit_.seed_count += has_permit ? 1 : 0;
+    const absl::Cleanup end_seed = [&] {
+      if (has_permit) {
+        --discard_permit_.seed_count;
+        discard_permit_.expiry = make_deadline(kDiscardPermitDuration);
+      }
+    };
+    send_seed(make_source_transport(channel, has_permit), recipient_id, options_, wal_,
+              commit_watermark_, listener_, consensus_.is_primary() ? &seed_state_ : nullptr);
   }
 
   // A primary has every commit, and its own first one may need the node that asks for the seed.
@@ -653,6 +673,11 @@ class Replicator::Implementation final : private consensus::Environment {
 
   Options options_;          // Only the loop may use `members`, which it keeps current.
   Options initial_options_;  // For other threads.
+  struct {
+    NodeId node_id = kNoNode;
+    int seed_count = 0;  // That are being sent to that node.
+    TimePoint expiry;
+  } discard_permit_;
   const Incarnation incarnation_ = generate_random_number() | 1;
   wal::Wal& wal_;
   Listener& listener_;

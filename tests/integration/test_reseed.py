@@ -72,3 +72,27 @@ def test_reseed_replaces_the_store_in_place_once_the_peers_are_healthy(start_clu
     assert node.fetch_value(CHECK_ROWS) == 5 * ROWS_PER_FILE - 1
     wait_until(lambda: not any(directory.glob("corrupt*")), "the end of the quarantine")
     assert not any(directory.glob("unrecovered*"))
+
+
+def test_standbys_discard_their_stores_one_at_a_time(start_cluster):
+    def list_nodes(message):
+        return [node for node in standbys if message in node.read_log()]
+
+    cluster = start_cluster(3)
+    create_notes(cluster, 5)
+    primary, standbys = cluster.get_primary(), cluster.get_standbys()
+    directories = [restart_on_small_disk(node, 100) for node in standbys]
+    primary.execute("DELETE FROM notes WHERE id = 0")
+    cluster.wait_for_replay()
+    with hold_injection_point(primary, "seed_before_wal") as wait_for_download:
+        with hold_injection_point(primary, "seed_before_sending") as wait_for_requests:
+            for directory in directories:
+                max(directory.glob("store/MANIFEST-*")).unlink()
+            wait_for_requests(2)
+        wait_until(lambda: len(list_nodes("does not fit beside")) == 2, "both decisions")
+        wait_for_download()
+        assert len(list_nodes("which this node discards")) == 1
+    wait_until(lambda: len(list_nodes("installed the seed")) == 2, "both reseeds")
+    cluster.wait_for_recovery()
+    for node in standbys:
+        assert node.fetch_value(CHECK_ROWS) == 5 * ROWS_PER_FILE - 1
