@@ -6,7 +6,6 @@ import json
 import os
 import subprocess
 import threading
-import time
 
 import psycopg
 import pytest
@@ -87,6 +86,10 @@ def test_local_slot_is_dropped_on_a_full_disk(node):
 
 
 def test_exceeded_quota_invalidates_an_abandoned_slot(node, restart_with_faults, connect):
+    def is_slot_lost():
+        row = observer.execute("SELECT wal_status FROM pg_replication_slots").fetchone()
+        return row == ("lost",)
+
     faults = restart_with_faults(node)
     create_slot(node, "orders", "local")
     write_filler(node, 40)
@@ -94,9 +97,9 @@ def test_exceeded_quota_invalidates_an_abandoned_slot(node, restart_with_faults,
     with faults.fail_calls("write_errno", errno.EDQUOT, ".wal"):
         writer.pgconn.send_query(EMIT_FILLER.encode())
         wait_until(lambda: faults.failure_count, "a failed write")
-        time.sleep(1)  # The node checks its limits every 100 ms.
+        wait_until(is_slot_lost, "the invalidation", 20)
     poll_response(writer, 60)
-    assert observer.execute("SELECT wal_status FROM pg_replication_slots").fetchone() == ("lost",)
+    assert is_slot_lost()
 
 
 def test_stopped_backup_releases_its_wal_on_a_full_disk(node, stack, tmp_path):
@@ -121,7 +124,7 @@ def test_stopped_backup_releases_its_wal_on_a_full_disk(node, stack, tmp_path):
     write_wal(node, 15)  # The backup fills the socket buffers meanwhile.
     fill_disk(directory, 4)
     poll_condition(lambda: not try_write(), 2)
-    assert poll_condition(try_write, 3)
+    wait_until(try_write, "the release of the backup's WAL", 20)  # Before the backup's timeout.
 
 
 def test_bulk_write_waits_for_a_checkpoint_and_short_ones_do_not(node, connect):
