@@ -39,8 +39,9 @@ follower and seeds. The first policy failed 226 of 1,000 seeds, although the six
 | Commits need not leave room for compactions | They do, but wait only for checkpoints |
 | A seed may take all that is free | Not what replay and compactions have yet to write |
 
-One of 50,000 seeds still fails (4462): a slot that advances is invalidated while a seed, a hung checkpoint and
-compactions hold the disk. CI runs 1,000. Each of seven planted misuses of the policy fails 35 to 448 of those.
+One of 50,000 seeds then still failed (4462). A reservation did not shorten the credit until the next measurement, so
+406 MiB of WAL were admitted into space that had just been promised. With that fixed, 100,000 seeds pass. The model's
+reseed has become a large transaction, because a real reseed takes no WAL and reserves nothing. CI runs 1,000. Each of seven planted misuses of the policy fails 35 to 448 of those.
 
 The integration test of retained values found what the model lacked. A compaction of 93 MB ran into a disk with 70 MB
 beside 152 MB of an abandoned slot's WAL. After that error RocksDB starts no compaction whose inputs exceed the free

@@ -33,8 +33,10 @@ uint64_t estimate_checkpoint_size(const Usage& usage, uint64_t reserve_size) {
 }
 
 // WAL takes more space than its LSNs span: replay copies it, and each segment allocates ahead.
+uint64_t convert_to_wal_size(uint64_t disk_size) { return disk_size / 5 * 2; }
+
 Lsn convert_to_credit(const Usage& usage, uint64_t free_size) {
-  return usage.flush_lsn + free_size / 5 * 2;
+  return usage.flush_lsn + convert_to_wal_size(free_size);
 }
 
 }  // namespace
@@ -42,12 +44,11 @@ Lsn convert_to_credit(const Usage& usage, uint64_t free_size) {
 uint64_t Space::get_reserve_size() const { return std::min(kMaxReserveSize, capacity / 10); }
 
 std::array<Account, kUseCount + 1> list_accounts(const Decision& decision) {
-  const auto& [wal_size, transaction_size, compaction_size, seed_size] = decision.reserved_sizes;
+  const auto& [wal_size, transaction_size, compaction_size] = decision.reserved_sizes;
   return {{{"wal", wal_size},
            {"checkpoint", decision.checkpoint_size},
            {"compaction", compaction_size},
-           {"transaction", transaction_size},
-           {"seed", seed_size}}};
+           {"transaction", transaction_size}}};
 }
 
 const Decision& Policy::update_decision(Space space, const Usage& usage, TimePoint now,
@@ -70,6 +71,7 @@ const Decision& Policy::update_decision(Space space, const Usage& usage, TimePoi
   const uint64_t settled_size = usage.has_failed_write ? 0 : space.available_size + borrowed_size;
   decide_shortage(settled_size);
   decide_peer_retention(settled_size);
+  decide_replay_pause();
   decide_credits(update_wal_release(previous, now), demanded_lsn);
   return decision_;
 }
@@ -125,6 +127,19 @@ void Policy::decide_peer_retention(uint64_t settled_size) {
   }
 }
 
+// While writes outrun compactions, level 0 keeps the base level from being compacted, and each of
+// its own compactions rewrites all of that level. On the primary, bulk writers slow down instead.
+// A compaction that has yet to start may be waiting for replay and a checkpoint.
+void Policy::decide_replay_pause() {
+  const Usage& usage = decision_.usage;
+  const uint64_t compacted_size = sum_compaction_outputs() + sum_replaced_inputs();
+  const uint64_t free_size = subtract_saturating(decision_.space.available_size + compacted_size,
+                                                 decision_.space.get_reserve_size());
+  decision_.should_pause_replay =
+      !usage.is_primary && compacted_size > 0 &&
+      usage.next_compaction_size > std::max(2 * usage.routine_compaction_size, free_size / 4);
+}
+
 void Policy::decide_credits(bool is_wal_released, Lsn demanded_lsn) {
   const Usage& usage = decision_.usage;
   const uint64_t reserve_size = decision_.space.get_reserve_size();
@@ -132,9 +147,9 @@ void Policy::decide_credits(bool is_wal_released, Lsn demanded_lsn) {
   const uint64_t unwritten_size = sum_unwritten_sizes(Use::kCompaction);
   const uint64_t compaction_size =
       std::max(subtract_saturating(usage.next_compaction_size, output_size), unwritten_size);
-  const uint64_t free_size =
-      subtract_saturating(decision_.space.available_size,
-                          decision_.checkpoint_size + compaction_size + sum_bulk_reservations());
+  const uint64_t free_size = subtract_saturating(
+      decision_.space.available_size,
+      decision_.checkpoint_size + compaction_size + sum_unwritten_sizes(Use::kTransaction));
   const uint64_t bulk_size = subtract_saturating(free_size, reserve_size);
   const bool can_checkpoint_release =
       decision_.can_take_checkpoint && usage.redo_segment_end_lsn <= usage.replayable_lsn;
@@ -172,7 +187,7 @@ bool Policy::update_wal_release(const Decision& previous, TimePoint now) {
 }
 
 uint64_t Policy::get_usable_size() const {
-  return subtract_saturating(spare_size_, sum_bulk_reservations());
+  return subtract_saturating(spare_size_, sum_unwritten_sizes(Use::kTransaction));
 }
 
 bool Policy::can_write_wal(WalClass wal_class, Lsn start_lsn, uint64_t size,
@@ -201,7 +216,7 @@ bool Policy::try_start_compaction(ReservationId id) {
   const uint64_t reserve_size = decision_.space.get_reserve_size();
   const uint64_t free_size =
       subtract_saturating(decision_.space.available_size + sum_compaction_outputs(),
-                          sum_admitted_writes() + sum_bulk_reservations());
+                          sum_admitted_writes() + sum_unwritten_sizes(Use::kTransaction));
   if (is_first) {
     const bool is_space_returning =
         decision_.commit_credit.is_space_returning || !replaced_inputs_.empty();
@@ -216,6 +231,12 @@ bool Policy::try_start_compaction(ReservationId id) {
 }
 
 Policy::ReservationId Policy::add_reservation(Use use, uint64_t size) {
+  // Until the next measurement, the credit for WAL would promise the same space.
+  if (use == Use::kTransaction) {
+    for (Credit* credit : {&decision_.bulk_credit, &decision_.commit_credit}) {
+      credit->end_lsn = subtract_saturating(credit->end_lsn, convert_to_wal_size(size));
+    }
+  }
   entries_.emplace(++last_id_,
                    Entry{.use = use, .size = size, .is_started = use != Use::kCompaction});
   return last_id_;
@@ -252,10 +273,6 @@ uint64_t Policy::sum_unwritten_sizes(Use use) const {
 // Admitted WAL is written twice, like the WAL that replay has yet to apply.
 uint64_t Policy::sum_admitted_writes() const {
   return decision_.checkpoint_size + (2 * sum_unwritten_sizes(Use::kWal));
-}
-
-uint64_t Policy::sum_bulk_reservations() const {
-  return sum_unwritten_sizes(Use::kTransaction) + sum_unwritten_sizes(Use::kSeed);
 }
 
 uint64_t Policy::sum_compaction_outputs() const {

@@ -38,7 +38,8 @@ struct Usage {
   Lsn limit_lsn = kMaxLsn;     // Up to where the standbys and the archive accept bulk WAL.
   uint64_t table_size = 0;
   uint64_t memtable_size = 0;
-  uint64_t next_compaction_size = 0;  // What a routine compaction of level 0 writes.
+  uint64_t next_compaction_size = 0;                  // What the next compaction of level 0 writes.
+  uint64_t routine_compaction_size = kUnlimitedSize;  // The same, while compactions keep up.
   bool is_primary = false;
   bool is_compaction_overdue = false;  // Replay and checkpoints are about to wait for it.
   bool retains_values = false;         // For slots, so a flush drops no replaced value.
@@ -49,9 +50,8 @@ enum class Use : uint8_t {
   kWal,          // Of an admitted bulk write, until its append.
   kTransaction,  // The copy that replay makes of a large transaction's staged rows.
   kCompaction,
-  kSeed,
 };
-inline constexpr size_t kUseCount = 4;
+inline constexpr size_t kUseCount = 3;
 
 enum class WalClass : uint8_t {
   kBulk,    // Bulk writes, and a standby's backlog for which no commit waits.
@@ -76,12 +76,13 @@ struct Decision {
 
   bool should_remove_wal = false;  // Without waiting for the next checkpoint.
   bool needs_checkpoint = false;
-  uint64_t peer_keep_size = 0;  // Of WAL, as is the next.
+  bool should_pause_replay = false;  // Of a standby, until its compactions have caught up.
+  uint64_t peer_keep_size = 0;       // Of WAL, as is the next.
   uint64_t archive_keep_size = 0;
   Credit bulk_credit;
   Lsn bulk_limit_lsn = kMaxLsn;        // For the sake of the standbys and the archive.
   Lsn granted_lsn = kMaxLsn;           // What a standby reports as its credit for bulk WAL.
-  uint64_t usable_size = 0;            // For spills, large transactions and seeds.
+  uint64_t usable_size = 0;            // For spills and large transactions.
   uint64_t shortage_size = 0;          // What the holders of WAL and values must release.
   Lsn min_retained_lsn = kInvalidLsn;  // Slots and seeds lose the WAL before it.
   Credit commit_credit;
@@ -138,13 +139,13 @@ class Policy {
 
   uint64_t sum_unwritten_sizes(Use use) const;
   uint64_t sum_admitted_writes() const;
-  uint64_t sum_bulk_reservations() const;  // Of large transactions and seeds.
   uint64_t sum_compaction_outputs() const;
   uint64_t sum_replaced_inputs() const;
   bool update_wal_release(const Decision& previous, TimePoint now);
   // `settled_size` is what will be available once the compactions have returned their space.
   void decide_shortage(uint64_t settled_size);
   void decide_peer_retention(uint64_t settled_size);
+  void decide_replay_pause();
   void decide_credits(bool is_wal_released, Lsn demanded_lsn);
 
   Decision decision_;

@@ -20,7 +20,7 @@ constexpr Duration kRevocationDelay = 1500ms;
 constexpr Duration kReportInterval = 1s;
 
 DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
-                         const Replayer& replayer, Checkpointer& checkpointer)
+                         Replayer& replayer, Checkpointer& checkpointer)
     : options_(options),
       node_(node),
       store_(store),
@@ -59,6 +59,8 @@ void DiskMonitor::run_checks() {
     }
     limit_retention(decision, status);
     limit_writes(decision);
+    // An elected node must finish its replay before it is writable.
+    replayer_.set_paused(decision.should_pause_replay && !status.leadership.is_primary);
     check_store_files();
     check_corruption();
     if (!has_recovered && node_.get_role() != Role::kRecovering) {
@@ -92,6 +94,7 @@ disk::Usage DiskMonitor::get_usage() {
           .table_size = store_.get_table_size(),
           .memtable_size = store_.get_unflushed_size(),
           .next_compaction_size = store_.estimate_compaction_size(),
+          .routine_compaction_size = store_.get_routine_compaction_size(),
           .is_primary = node_.get_writable_term() != 0,
           .is_compaction_overdue = store_.get_backlog().is_level_0_full(),
           .retains_values = node_.get_slot_service().is_rich(),

@@ -20,7 +20,7 @@ class DiskMonitor final : private disk::UsageSource {
  public:
   // The arguments must outlive the DiskMonitor.
   DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
-              const Replayer& replayer, Checkpointer& checkpointer);
+              Replayer& replayer, Checkpointer& checkpointer);
   ~DiskMonitor() override;
 
   // Thread-safe.
@@ -40,7 +40,7 @@ class DiskMonitor final : private disk::UsageSource {
   const NodeOptions& options_;
   Node& node_;
   const storage::Store& store_;
-  const Replayer& replayer_;
+  Replayer& replayer_;
   Checkpointer& checkpointer_;
   std::atomic<uint64_t> max_peer_wal_keep_size_;
   bool is_space_exhausted_ = false;

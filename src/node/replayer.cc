@@ -17,6 +17,9 @@ constexpr uint64_t kMaxUnpublishedSize = uint64_t{256} << 10;
 constexpr Duration kLateSyncDelay = 10ms;
 // Unflushed WAL stays in memory, so commits wait for the local disk beyond this size.
 constexpr uint64_t kMaxEarlyReplaySize = uint64_t{64} << 20;
+constexpr Duration kPausePollInterval = 10ms;
+// The primary retains WAL and holds bulk writes only for a standby that advances.
+constexpr Duration kMaxPauseDuration = 1s;
 
 Replayer::Replayer(const Checkpoint& checkpoint, wal::Wal& wal,
                    const runtime::Watermark& commit_watermark, transaction::Database& database,
@@ -92,6 +95,16 @@ void Replayer::replay_records(Lsn redo_lsn) {
       track_commit_time(*record);
       apply_record(*record, limit_lsn);
       control_record_lock_ = {};
+      wait_while_paused(record->end_lsn);
+    }
+  }
+}
+
+void Replayer::wait_while_paused(Lsn replayed_lsn) const {
+  if (is_paused_ && database_.get_applied_watermark().get_lsn() == replayed_lsn) [[unlikely]] {
+    for (const TimePoint deadline = make_deadline(kMaxPauseDuration);
+         is_paused_ && get_monotonic_time() < deadline;) {
+      runtime::sleep_for(kPausePollInterval);
     }
   }
 }

@@ -43,6 +43,9 @@ class Replayer {
   // Returns the end of the last replayed time record, or kInvalidLsn. Thread-safe.
   Lsn get_time_record_lsn() const { return time_record_lsn_; }
 
+  // A paused replay waits for up to a second after each publication. Thread-safe.
+  void set_paused(bool is_paused) { is_paused_ = is_paused; }
+
   // Blocks until the thread has ended. Idempotent.
   void stop() { worker_.reset(); }
 
@@ -52,6 +55,7 @@ class Replayer {
   Lsn wait_for_records(Lsn replayed_lsn, TimePoint deadline);
   // Applies `record`, and publishes it unless more records up to `limit_lsn` can share its batch.
   void apply_record(const wal::Record& record, Lsn limit_lsn);
+  void wait_while_paused(Lsn replayed_lsn) const;
   void track_commit_time(const wal::Record& record);
   // Excludes capture_checkpoint while `record` changes the slot state. The lock outlives the
   // caller, which the analysis cannot follow.
@@ -69,6 +73,7 @@ class Replayer {
   transaction::TimeReader time_reader_;
   std::atomic<WallTime> last_commit_time_ = 0;
   std::atomic<Lsn> time_record_lsn_ = kInvalidLsn;
+  std::atomic<bool> is_paused_ = false;
   std::string failure_;
   std::atomic<bool> has_failed_ = false;
   std::optional<runtime::Worker> worker_;

@@ -503,7 +503,7 @@ uint64_t Store::get_table_size() const { return file_manager_->GetTotalSize(); }
 // compactions. Summing the sizes of the files would hold the database's mutex.
 uint64_t Store::estimate_compaction_size() const {
   const Backlog backlog = get_backlog();
-  const uint64_t routine_size = 2 * base_level_size_;
+  const uint64_t routine_size = get_routine_compaction_size();
   const uint64_t file_count = (2 * backlog.level_0_file_count) + backlog.base_level_file_count;
   const uint64_t size = std::clamp(file_count * (base_level_size_ / kLevel0CompactionFileCount),
                                    routine_size, routine_size + backlog.compaction_size);

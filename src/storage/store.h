@@ -177,6 +177,8 @@ class Store {
 
   // Returns what the next compaction of level 0 writes.
   uint64_t estimate_compaction_size() const;
+  // The same while compactions keep up.
+  uint64_t get_routine_compaction_size() const { return 2 * base_level_size_; }
 
   disk::Ledger& get_disk_ledger() const { return *disk_ledger_; }
 

@@ -18,7 +18,7 @@ class LedgerTest : public testing::Test {
 };
 
 TEST_F(LedgerTest, ReservationCountsUntilItIsWrittenOrEnds) {
-  Reservation reservation = ledger_.reserve_space(Use::kSeed, 300 * kMiB);
+  Reservation reservation = ledger_.reserve_space(Use::kTransaction, 300 * kMiB);
   EXPECT_EQ(ledger_.measure_usable_size(), 100 * kMiB);
   EXPECT_THROW(ledger_.reserve_space(Use::kTransaction, 101 * kMiB), Error);
   available_size_ -= 200 * kMiB;

@@ -13,6 +13,11 @@ TEST(PolicySimulationTest, LoadThatFitsCompletesWithoutLoss) {
   }
 }
 
+// The credit for WAL once promised the space that a large transaction had just reserved.
+TEST(PolicySimulationTest, ReservationShortensTheCredit) {
+  EXPECT_EQ(SimulatedNode(4462, Fault::kNone).run_load(), std::nullopt);
+}
+
 class PlantedFaultTest : public testing::TestWithParam<Fault> {};
 
 TEST_P(PlantedFaultTest, CausesAViolation) {
@@ -25,8 +30,8 @@ TEST_P(PlantedFaultTest, CausesAViolation) {
 
 INSTANTIATE_TEST_SUITE_P(Faults, PlantedFaultTest,
                          testing::Values(Fault::kIgnoredCredit, Fault::kUnreservedWal,
-                                         Fault::kUnreservedCompaction, Fault::kUnreservedSeed,
-                                         Fault::kUnreportedFollower,
+                                         Fault::kUnreservedCompaction,
+                                         Fault::kUnreservedTransaction, Fault::kUnreportedFollower,
                                          Fault::kIgnoredCheckpointRequest, Fault::kUnyieldingSlot));
 
 }  // namespace

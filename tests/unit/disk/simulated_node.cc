@@ -43,7 +43,7 @@ uint64_t SimulatedNode::get_used_size() const {
   for (const Job& compaction : compactions_) {
     size += compaction.written_size;
   }
-  return size + (seed_ ? seed_->written_size : 0);
+  return size + (transaction_ ? transaction_->written_size : 0);
 }
 
 const Decision& SimulatedNode::measure_disk(Lsn demanded_lsn) {
@@ -175,21 +175,23 @@ void SimulatedNode::run_compactions() {
   compactions_.remove_if([&](const Job& job) { return now_ >= job.release_time; });
 }
 
-// A seed takes the space that the load does not need, and returns it at its end.
-void SimulatedNode::run_seed() {
-  if (!seed_ && draw_number(0, 200) == 0) {
+// It takes the space that the load does not need, and returns it at its end.
+void SimulatedNode::run_large_transaction() {
+  if (!transaction_ && draw_number(0, 200) == 0) {
     const uint64_t size = capacity_ - load_size_ - capacity_ / 5;
-    if (measure_disk().usable_size >= size || fault_ == Fault::kUnreservedSeed) {
-      seed_ = {policy_.add_reservation(Use::kSeed, fault_ == Fault::kUnreservedSeed ? 0 : size),
-               size};
+    if (measure_disk().usable_size >= size || fault_ == Fault::kUnreservedTransaction) {
+      transaction_ = {policy_.add_reservation(Use::kTransaction,
+                                              fault_ == Fault::kUnreservedTransaction ? 0 : size),
+                      size};
     }
   }
-  if (seed_) {
-    const uint64_t size = std::min(8 * table_rate_, seed_->size - seed_->written_size);
-    seed_->written_size += size;
-    policy_.record_write(seed_->id, size);
+  if (transaction_) {
+    const uint64_t size =
+        std::min(8 * table_rate_, transaction_->size - transaction_->written_size);
+    transaction_->written_size += size;
+    policy_.record_write(transaction_->id, size);
     if (size == 0 && draw_number(0, 20) == 0) {
-      policy_.remove_reservation(std::exchange(seed_, std::nullopt)->id, now_);
+      policy_.remove_reservation(std::exchange(transaction_, std::nullopt)->id, now_);
     }
   }
 }
@@ -218,7 +220,7 @@ std::optional<std::string> SimulatedNode::run_load() {
     advance_holders();
     run_checkpoint();
     run_compactions();
-    run_seed();
+    run_large_transaction();
     if (const auto violation = find_violation()) {
       return violation;
     }

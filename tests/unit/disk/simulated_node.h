@@ -16,7 +16,7 @@ enum class Fault {
   kIgnoredCredit,
   kUnreservedWal,
   kUnreservedCompaction,
-  kUnreservedSeed,
+  kUnreservedTransaction,
   kUnreportedFollower,
   kIgnoredCheckpointRequest,
   kUnyieldingSlot,
@@ -55,7 +55,7 @@ class SimulatedNode {
   void replay_wal();
   void run_checkpoint();
   void run_compactions();
-  void run_seed();
+  void run_large_transaction();
   void remove_wal();
   std::optional<std::string> find_violation() const;
 
@@ -94,7 +94,7 @@ class SimulatedNode {
   TimePoint checkpoint_end_time_;
   Lsn compacted_lsn_ = 0;
   std::list<Job> compactions_;
-  std::optional<Job> seed_;
+  std::optional<Job> transaction_;
 };
 
 }  // namespace walshift::disk
