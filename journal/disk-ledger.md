@@ -65,7 +65,21 @@ cost for short transactions was not measured.
 **The slow standby.** Nothing throttles a standby's replay by its own compaction backlog. Its base level grew to
 650 MB against a target of 33, and each compaction of level 0 rewrites all of it. With an estimate from level 0 alone,
 such a compaction ran out of space and the standby stopped for good. The estimate now includes the base level, and the
-standby recovers, but the compaction can still exceed the free space. Replay should wait for an oversized base level.
+standby recovers, but the compaction could still exceed the free space.
+
+Its replay now pauses while a compaction runs, once the next one of level 0 has twice its routine size and a quarter of
+the space above the reserve. The bulk throttle's pressure was rejected as the criterion, because it would also delay
+standbys and failovers on large disks. One run each, at load averages of 110 to 150:
+
+| Pause | Load | Result |
+|---|---|---|
+| Unbounded | 1.6 GB, slow standby | It reseeded after 39 s without a stream, probably because the primary follows only a standby that advanced within 30 s |
+| At most 1 s per batch | The same | No error, no reseed and no `disk_full`. It reported `replication_stalled`. |
+| The same | 2.4 GB, 80% | Completes without a problem; at least 195 MB free |
+
+That report was false: the primary had closed the paused connection, and the next one's first batch was waiting for
+credit. A paused stream no longer counts as stalled, but the load was not repeated after that change. The 80% load had
+failed in only one of two earlier runs, so one success is weak evidence.
 
 **A backup's hold** was first revoked at once. In 2 of 10 runs its test's filler then took the freed space too, while
 it was still filling the disk. A shortage must now last 1.5 s, which also spares a long backup a brief dip.
