@@ -32,8 +32,8 @@ def remove_parity(node):
 
 def disable_repair(node):
     """Makes any later damage to the present table files cost a reseed, until `node` restarts."""
-    remove_parity(node)
     node.execute("SELECT injection_points_attach('repair_by_key_range', 'hold')")
+    remove_parity(node)  # Last, because a background scan replaces it until the damage is done.
 
 
 def suspend_statistics(primary):
