@@ -195,3 +195,9 @@ def test_handler_does_not_retry_on_a_former_primary(start_cluster):
         cluster.switch_primary(cluster.get_standbys()[0])
         assert outcome.result(timeout=60) == "40001"
     assert cluster.get_primary().fetch_value("SELECT count(*) FROM items") == 0
+
+
+def test_refused_setting_statement_is_named(connection):
+    for name, options in ("RESET ALL", ""), ("SET TRANSACTION", "READ ONLY"):
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match=f"{name} inside a function"):
+            connection.execute(f"DO $$BEGIN {name} {options}; END$$")

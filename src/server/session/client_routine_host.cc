@@ -79,8 +79,11 @@ void ClientRoutineHost::restore_cancellation() { session_.restore_cancellation()
 sql::NestedCursor ClientRoutineHost::execute_utility(const sql::Statement& statement) {
   const sql::Node& root = *statement.root;
   const std::string& name = root["name"].get_string();
-  if (root.has_type("VariableSetStmt") && !name.empty() &&
-      root["kind"].get_string() != "VAR_SET_MULTI") {
+  if (root.has_type("VariableSetStmt")) {
+    if (name.empty() || root["kind"].get_string() == "VAR_SET_MULTI") {
+      throw_unsupported((name.empty() ? "RESET ALL" : "SET " + name) +
+                        " inside a function or DO block");
+    }
     session_.assign_setting(name, get_assigned_text(session_, root),
                             root["is_local"].get_boolean());
     return {.cursor = std::make_unique<sql::MaterializedCursor>("SET")};
