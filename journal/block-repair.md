@@ -34,6 +34,9 @@ path. It is not synced: a torn one fails its checksums, and the scan replaces it
   removes rows that a lost tombstone had hidden.
 - **RocksDB 7.8 cannot drop part of a file,** or a file of level 0. A damaged data block is overwritten by a valid empty
   one of the same size. A lost file leaves through `DeleteFilesInRange`, in an opening without `paranoid_checks`.
+- **A block of zeros is not a safe empty block.** It has no restart point, so RocksDB's `Get` leaves its iterator's pointer
+  to the hash index uninitialized, and then follows it. The model test crashed in about one run of eight. The block is now a
+  padded Zstandard frame whose content has one restart point.
 - **The lowest frozen node can always be served,** since a source needs an LSN at least as high. So repairs do not wait
   for each other in a cycle.
 

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/bytes.h"
+#include "common/check.h"
 #include "common/checksum.h"
 #include "common/corruption.h"
 #include "common/mutex.h"
@@ -22,6 +23,9 @@ constexpr size_t kTrailerSize = 5;  // A compression type and a checksum.
 
 Mutex recorded_names_mutex;
 std::set<std::string> recorded_names GUARDED_BY(recorded_names_mutex);
+
+// Damage to a shorter block costs its whole file.
+constexpr size_t kMinEmptyBlockSize = 18 + kTrailerSize;
 
 // RocksDB's kXXH3, of a block and its compression type.
 uint32_t compute_block_checksum(std::string_view block) {
@@ -58,7 +62,8 @@ class InspectedFile final : public rocksdb::FSRandomAccessFileOwnerWrapper {
                          rocksdb::Slice* result, char* scratch,
                          rocksdb::IODebugContext* context) const override {
     rocksdb::IOStatus status = target()->Read(offset, size, options, result, scratch, context);
-    if (status.ok() && offset < inspection_.data_size && !is_block_intact(result->ToStringView())) {
+    if (status.ok() && offset < inspection_.data_size && size >= kMinEmptyBlockSize &&
+        !is_block_intact(result->ToStringView())) {
       inspection_.blocks.push_back({offset, size});
       *result = {scratch, make_empty_block(size).copy(scratch, size)};
     }
@@ -196,8 +201,27 @@ void clear_recorded_damage() {
   recorded_names.clear();
 }
 
+// Compression lets the block have any size. Zeros would do too, but RocksDB 7.8 follows an
+// uninitialized pointer when it looks for a key in a block without a restart point.
 std::string make_empty_block(uint64_t size) {
-  std::string block(size, '\0');  // No restart points, and no compression.
+  using namespace std::string_view_literals;
+  constexpr char kContentSize = 8;
+  constexpr auto kFrameHeader = "\x28\xB5\x2F\xFD\x20\x08"sv;  // Of Zstandard, with kContentSize.
+  constexpr auto kLastRawBlock =
+      "\x41\0\0"
+      "\0\0\0\0\1\0\0\0"sv;  // One restart point, at offset 0.
+  constexpr size_t kEmptyRawBlockSize = 3;
+  WALSHIFT_CHECK(size >= kMinEmptyBlockSize);
+  const size_t padding_size = size - kMinEmptyBlockSize;
+  // The content size is a varint, which takes the padding that empty raw blocks cannot.
+  std::string block(1 + padding_size % kEmptyRawBlockSize, '\x80');
+  block.front() |= kContentSize;
+  block.back() &= '\x7F';
+  block += kFrameHeader;
+  block.append(padding_size - padding_size % kEmptyRawBlockSize, '\0');
+  block += kLastRawBlock;
+  block += static_cast<char>(rocksdb::kZSTD);
+  block.resize(size);
   const uint32_t checksum = compute_block_checksum(block);
   block.resize(size - sizeof(checksum));
   ByteWriter(block).write_fixed(checksum);
