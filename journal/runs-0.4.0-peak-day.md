@@ -359,3 +359,195 @@ commits.
 
 Questions: what have the changes since ebcbfb4 gained on the same VMs, where does the time go now, and do the load and the
 zone losses hold at full size with the disk ledger? All need separate disks and a real round trip, so the setup is the same.
+
+### Before and after, unthrottled
+
+The reserved basket mix from 2,400 sessions through gateways, without a consumer, for 10 s on a new cluster each time. The
+tables were not checked. A first series ran only the new build, because the old load generator refused an option.
+
+| Build | Commits/s | Primary, us per commit | Steal on the primary |
+|---|---|---|---|
+| 9dc7c00, first series | 78,298 | 61 | 0% |
+| ebcbfb4 | 41,235 | 90 | 27% |
+| 9dc7c00 | 60,022 | 71 | 11% |
+| ebcbfb4 | 49,772 | 85 | 16% |
+| 9dc7c00 | 54,872 | 76 | 15% |
+
+Only the last pair has equal steal, and gains 10%.
+
+### Why threads wait while cores idle
+
+These guests boot with `sched_vcpu_pack=15`, which by its name keeps threads on few virtual cores; its source was not
+available. On an earlier set of VMs, with ebcbfb4 and the same load, the threads were pinned from outside, in three
+alternating runs of 4 s:
+
+| Affinity | Commits/s |
+|---|---|
+| None | 67,200-71,200 |
+| Session thread i on core i | 73,900-74,500 |
+| Sessions pinned to six cores, replay to one, and replication and the flusher to one | 73,300-78,200 |
+| Sessions free on six cores, and the other three threads on two | 57,800-66,200 |
+
+So placement costs about 8%. The server does not pin its threads, because a host can have twenty nodes.
+
+### The peak day at 45,000/s
+
+One run of 9dc7c00 with `--phase-seconds 10` and cached data. It had no violation in 6,454,550 commits.
+
+| Clients | limit | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| commits/s | 44,936 | 62,386 | 43,428 | 50,667 | 45,143 | 44,488 | 45,382 | 45,152 | 45,032 | 39,966 |
+| p50, ms | 8.89 | 2,202 | 787 | 19.4 | 16.7 | 135 | 38.9 | 25.7 | 16 | 587 |
+| p99, ms | 146 | 5,716 | 3,008 | 2,110 | 102 | 584 | 288 | 265 | 126 | 1,367 |
+| p99.9, ms | 184 | 5,852 | 3,148 | 2,311 | 122 | 644 | 332 | 310 | 148 | 1,450 |
+| maximum, ms | 213 | 5,946 | 3,241 | 2,404 | 147 | 692 | 367 | 349 | 172 | 1,495 |
+| order p50, ms | 15.5 | 2,245 | 851 | 43.9 | 52.6 | 181 | 101 | 59.9 | 36.3 | 667 |
+| order p99, ms | 172 | 5,774 | 3,045 | 2,150 | 114 | 622 | 320 | 295 | 140 | 1,411 |
+| scan p50, ms | 4.08 | 2,177 | 768 | 11.5 | 13.1 | 104 | 27.4 | 16.6 | 9.43 | 553 |
+| scan p99, ms | 67.2 | 5,699 | 2,963 | 2,087 | 35.1 | 547 | 232 | 210 | 52.6 | 1,323 |
+| round trip and sync, ms | 2.07 | | | | | | | | | |
+| errors | | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| mode switches | | | 26 | | | | | | | |
+| consumers' p50 lag, ms | | | | 9.02 | 7.94 | 14.4 | 8.6 | 8.36 | 3.44 | 7.58 |
+| consumers' p99 lag, ms | | | | 689 | 92.9 | 56.4 | 45 | 47.8 | 15.8 | 26 |
+| finished copies | | | | | 4 | | | | | |
+| imported rows | | | | | | 372,000 | | | | |
+| imported rows/s | | | | | | 36,796 | | | | |
+| finished reports | | | | | | | 0 | | | |
+| finished index builds | | | | | | | | 0 | | |
+| index build, s | | | | | | | | 9.89 | | |
+| logins, s | | | | | | | | | 2.89 | |
+| switchover, s | | | | | | | | | | 3.14 |
+
+| Mean latency, ms | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fastest 90%: waiting for a session | 1,970 | 727 | 108 | 0.234 | 105 | 7.93 | 6.92 | 0.958 | 434 |
+| fastest 90%: earlier statements | 16.2 | 21.7 | 10 | 6.96 | 19.8 | 18.1 | 11.6 | 5.01 | 21.7 |
+| fastest 90%: committing statement | 16.7 | 25.4 | 11.3 | 13.1 | 29.5 | 22.4 | 16.2 | 11.5 | 22.6 |
+| slowest 1%: waiting for a session | 5,732 | 3,000 | 2,166 | 1.8 | 505 | 191 | 162 | 9.44 | 1,294 |
+| slowest 1%: earlier statements | 32.5 | 45.1 | 24.1 | 84.9 | 75.2 | 93.2 | 94.5 | 98.1 | 81.7 |
+| slowest 1%: committing statement | 21.1 | 28.3 | 17.5 | 24.9 | 32.9 | 26.4 | 31.2 | 28.9 | 27 |
+
+| Primary's sessions, us per commit | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| transaction/CPU/Cpu | 123 | 140 | 107 | 125 | 157 | 147 | 130 | 104 | 127 |
+| transaction/Client/ClientRead | 14,294 | 18,389 | 9,117 | 10,893 | 15,423 | 15,044 | 10,999 | 8,341 | 17,040 |
+| transaction/IO/WalSync | 1,702 | 4,514 | 1,773 | 1,484 | 2,282 | 2,122 | 838 | 716 | 1,202 |
+| transaction/IPC/CommitDependency | 53 | 83.9 | 37.1 | 42 | 96.1 | 51.6 | 50 | 50 | 43.1 |
+| transaction/IPC/SyncRep | 2,226 | 2,587 | 1,668 | 2,171 | 1,968 | 1,559 | 2,542 | 1,959 | 1,140 |
+| transaction/IPC/WalApply | 1,893 | 2,520 | 1,330 | 2,094 | 9,586 | 1,798 | 2,314 | 2,181 | 1,863 |
+| transaction/Lock/tuple | 50 | 39.1 | 38.7 | 46.4 | 146 | 15.5 | 51 | 2.34 | 9.2 |
+| transaction/Scheduler/CpuQueue | 6,831 | 8,564 | 5,237 | 4,515 | 11,321 | 11,363 | 6,682 | 3,908 | 10,657 |
+| stream/CPU/Cpu | 0 | 1.4 | 0 | 0 | 0 | 0 | 0 | 0 | 18.3 |
+| stream/Client/WalSenderWaitForWal | 0 | 1.89 | 0 | 0 | 0 | 0 | 0 | 0 | 33.6 |
+| background/CPU/Cpu | 0 | 0 | 0 | 0 | 6.72 | 8.03 | 12.8 | 0 | 0 |
+| background/IPC/SyncRep | 0 | 0 | 0 | 0 | 0.775 | 0 | 2.51 | 0 | 0 |
+| background/Scheduler/Admission | 0 | 0 | 0 | 0 | 6.54 | 0 | 0 | 0 | 0 |
+| background/Scheduler/CpuQueue | 0 | 0 | 0 | 0 | 2.84 | 0 | 0.641 | 0 | 0 |
+| transaction/Scheduler/Admission | 0 | 0 | 0 | 0 | 90.8 | 0 | 0 | 0 | 0 |
+| background/IO/IoPool | 0 | 0 | 0 | 0 | 0 | 14.3 | 0 | 0 | 0 |
+| background/IO/WalSync | 0 | 0 | 0 | 0 | 0 | 0 | 2.48 | 0 | 0 |
+| background/IPC/WalApply | 0 | 0 | 0 | 0 | 0 | 0 | 3.43 | 0 | 0 |
+| stream/IPC/Other | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 9.34 |
+| stream/Scheduler/CpuQueue | 0 | 0.267 | 0 | 0 | 0 | 0 | 0 | 0 | 6.75 |
+
+| Mean commit in the primary, ms | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fastest 90%: append | 0.039 | 0.057 | 0.033 | 0.035 | 0.087 | 0.066 | 0.051 | 0.028 | 0.037 |
+| fastest 90%: local_sync | 1.43 | 3.47 | 1.19 | 1.77 | 2.06 | 1.69 | 1.45 | 1.01 | 1.46 |
+| fastest 90%: quorum | 2 | 2.51 | 1.78 | 1.66 | 3.19 | 2.48 | 2.27 | 1.52 | 1.81 |
+| fastest 90%: apply | 1.53 | 2.35 | 1.14 | 1.37 | 7.41 | 2.35 | 1.93 | 1.27 | 1.41 |
+| fastest 90%: wakeup | 1.99 | 2.4 | 1.21 | 1.14 | 3.05 | 2.85 | 1.88 | 0.989 | 2.83 |
+| slowest 1%: append | 0.75 | 0.556 | 0.299 | 0.211 | 12.6 | 0.542 | 0.285 | 0.103 | 0.192 |
+| slowest 1%: local_sync | 2.45 | 21.5 | 1.86 | 2.45 | 2.78 | 3.2 | 3.23 | 1.46 | 3.63 |
+| slowest 1%: quorum | 2.87 | 10.1 | 4.64 | 1.7 | 4.12 | 4.14 | 2.91 | 2.55 | 3.28 |
+| slowest 1%: apply | 8.71 | 12 | 8.96 | 18.7 | 18.6 | 13.8 | 13.6 | 20.3 | 7.63 |
+| slowest 1%: wakeup | 2.65 | 6.47 | 2.4 | 2.99 | 3.21 | 3.64 | 4.99 | 4.52 | 7.97 |
+
+| Primary's threads, cores | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| all | 4.38 | 3.68 | 3.84 | 3.62 | 4.78 | 4.66 | 4.12 | 3.81 | 4.17 |
+| all, us per commit | 70.3 | 84.8 | 75.8 | 80.3 | 107 | 103 | 91.2 | 84.6 | 104 |
+| huge-pages | 0.046 | 0.04 | 0.028 | 0.024 | 0.036 | 0.043 | 0.039 | 0.039 | 0.041 |
+| replay | 0.252 | 0.197 | 0.225 | 0.208 | 0.312 | 0.197 | 0.223 | 0.207 | 0.216 |
+| replication | 0.2 | 0.19 | 0.245 | 0.239 | 0.248 | 0.218 | 0.238 | 0.232 | 0.24 |
+| rocksdb:high | 0.078 | 0.065 | 0.064 | 0.063 | 0.208 | 0.063 | 0.087 | 0.039 | 0.057 |
+| rocksdb:low | 0.043 | 0.247 | 0.29 | 0.261 | 0.819 | 0.616 | 0.547 | 0.68 | 0.022 |
+| session | 3.61 | 2.8 | 2.82 | 2.68 | 2.94 | 2.7 | 2.79 | 2.35 | 3.08 |
+| wal-flush | 0.129 | 0.091 | 0.137 | 0.117 | 0.116 | 0.13 | 0.129 | 0.132 | 0.129 |
+| huge-pages, waiting for a core | 0.035 | 0.036 | 0.025 | 0.018 | 0.037 | 0.042 | 0.045 | 0.043 | 0.035 |
+| replay, waiting for a core | 0.223 | 0.195 | 0.245 | 0.227 | 0.305 | 0.315 | 0.263 | 0.281 | 0.205 |
+| replication, waiting for a core | 0.245 | 0.253 | 0.335 | 0.308 | 0.401 | 0.399 | 0.343 | 0.378 | 0.314 |
+| session, waiting for a core | 3.06 | 2.95 | 3.35 | 3.14 | 3.64 | 3.82 | 3.37 | 3.4 | 3 |
+| timer, waiting for a core | 0.022 | 0.032 | 0.019 | 0.016 | 0.028 | 0.022 | 0.018 | 0.015 | 0.017 |
+| wal-flush, waiting for a core | 0.119 | 0.091 | 0.115 | 0.093 | 0.124 | 0.152 | 0.116 | 0.119 | 0.101 |
+| key-filter | 0.004 | 0.021 | 0.004 | 0.002 | 0.004 | 0.003 | 0.003 | 0.006 | 0.004 |
+| rocksdb:high, waiting for a core | 0.02 | 0.023 | 0.025 | 0.016 | 0.062 | 0.014 | 0.036 | 0.013 | 0.009 |
+| rocksdb:low, waiting for a core | 0.018 | 0.068 | 0.077 | 0.089 | 0.192 | 0.169 | 0.167 | 0.149 | 0.01 |
+| replay-helper | 0.001 | 0.001 | 0.001 | 0 | 0.064 | 0.003 | 0.001 | 0 | 0 |
+| replay-helper, waiting for a core | 0.002 | 0.003 | 0.002 | 0 | 0.087 | 0.006 | 0.003 | 0.002 | 0 |
+| io | 0.001 | 0.003 | 0.002 | 0.002 | 0.002 | 0.664 | 0.015 | 0.022 | 0.089 |
+| io, waiting for a core | 0.002 | 0.002 | 0.003 | 0.001 | 0.003 | 0.406 | 0.008 | 0.041 | 0.145 |
+| statistics | 0 | 0 | 0 | 0 | 0 | 0 | 0.016 | 0.073 | 0.224 |
+| statistics, waiting for a core | 0 | 0 | 0 | 0 | 0 | 0 | 0.003 | 0.059 | 0.175 |
+| hot-set-server | 0.003 | 0.002 | 0.002 | 0.003 | 0.003 | 0.003 | 0.003 | 0.004 | 0.023 |
+| hot-set-server, waiting for a core | 0.004 | 0.004 | 0.003 | 0.004 | 0.006 | 0.006 | 0.003 | 0.006 | 0.028 |
+
+| Primary's machine | alone | switches | consumers | copy | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| user cores | 3.88 | 3.11 | 3.3 | 3.11 | 4.26 | 4.02 | 3.51 | 3.18 | 3.45 |
+| system cores | 1.34 | 1.28 | 1.66 | 1.59 | 1.3 | 1.54 | 1.62 | 1.8 | 1.56 |
+| interrupt cores | 0.249 | 0.218 | 0.282 | 0.243 | 0.251 | 0.245 | 0.267 | 0.288 | 0.269 |
+| idle cores | 1.59 | 1.36 | 2.1 | 1.94 | 1.47 | 1.6 | 1.96 | 2.13 | 1.88 |
+| I/O wait cores | 0.276 | 0.229 | 0.331 | 0.306 | 0.244 | 0.251 | 0.31 | 0.339 | 0.284 |
+| stolen cores | 0.366 | 1.56 | 0.048 | 0.551 | 0.219 | 0.05 | 0.056 | 0.011 | 0.283 |
+| sent MB/s | 37.5 | 45.1 | 65.1 | 58.2 | 99.7 | 59.2 | 72.6 | 58.8 | 108 |
+| received MB/s | 14.1 | 10.3 | 12.5 | 11.3 | 10.3 | 11 | 11.1 | 11.5 | 9.95 |
+| disk MB/s | 37.5 | 37.1 | 68.5 | 60.9 | 118 | 72.2 | 88.3 | 93.8 | 47.2 |
+| disk reads/s | 11.1 | 1.07 | 15.1 | 10.2 | 11.4 | 0.9 | 0.1 | 3.7 | 22.2 |
+| disk writes/s | 3,702 | 2,124 | 4,328 | 3,195 | 3,216 | 3,980 | 4,087 | 4,815 | 3,633 |
+
+| Machines, whole run | client 0 | client 1 | client 2 | node0 | node1 | node2 | node3 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| user cores | 0.799 | 0.851 | 0.701 | 3.24 | 1.27 | 0.869 | 0.876 |
+| system cores | 1.27 | 1.25 | 1.07 | 1.43 | 0.902 | 0.633 | 0.635 |
+| interrupt cores | 0.573 | 0.654 | 0.538 | 0.241 | 0.167 | 0.105 | 0.115 |
+| idle cores | 4.82 | 4.61 | 5.26 | 2.06 | 3.66 | 5.86 | 5.58 |
+| I/O wait cores | 0 | 0 | 0 | 0.274 | 0.3 | 0.181 | 0.326 |
+| stolen cores | 0.376 | 0.491 | 0.25 | 0.506 | 1.62 | 0.266 | 0.414 |
+| sent MB/s | 4.1 | 3.97 | 4.17 | 55.9 | 81.9 | 52.5 | 52.5 |
+| received MB/s | 84.1 | 54.8 | 54.8 | 11.5 | 15.6 | 15.9 | 15.9 |
+| disk MB/s | 2.84 | 0.009 | 0.018 | 63.4 | 54.9 | 60.3 | 59.6 |
+| disk reads/s | 2.49 | 0.033 | 0.9 | 7.15 | 16.6 | 8.66 | 16.6 |
+| disk writes/s | 1.25 | 0.1 | 0.1 | 3,341 | 1,223 | 2,168 | 1,998 |
+| gateway, cores | 1.07 | 1.21 | 0.988 | | | | |
+| load generator, cores | 0.87 | 0.943 | 0.833 | | | | |
+| gateway, waiting for a core | 0.441 | 0.528 | 0.282 | | | | |
+| load generator, waiting for a core | 0.361 | 0.416 | 0.262 | | | | |
+| node1, cores | | | | 3.79 | | | |
+| node1, waiting for a core | | | | 3.99 | | | |
+| node2, cores | | | | | 1.65 | | |
+| node2, waiting for a core | | | | | 0.469 | | |
+| node3, cores | | | | | | 1.15 | |
+| node3, waiting for a core | | | | | | 0.037 | |
+| node4, cores | | | | | | | 1.14 |
+| node4, waiting for a core | | | | | | | 0.037 |
+
+- alone: the longest attempt took 194 ms, at 2.9 s. Mean sessions in that second: transaction/Client/ClientRead 935, transaction/Scheduler/CpuQueue 566, transaction/IO/WalSync 148
+- switches: the longest attempt took 356 ms, at 36.6 s. Mean sessions in that second: transaction/Client/ClientRead 585, transaction/IPC/SyncRep 223, transaction/IO/WalSync 140
+- consumers: the longest attempt took 156 ms, at 43.7 s. Mean sessions in that second: transaction/Client/ClientRead 1,064, transaction/Scheduler/CpuQueue 659, transaction/IPC/WalApply 318
+- copy: the longest attempt took 147 ms, at 65.4 s. Mean sessions in that second: transaction/Client/ClientRead 953, transaction/Scheduler/CpuQueue 239, transaction/IPC/WalApply 177
+- import: the longest attempt took 215 ms, at 76.2 s. Mean sessions in that second: transaction/Client/ClientRead 740, transaction/Scheduler/CpuQueue 608, transaction/IPC/WalApply 539
+- reports: the longest attempt took 195 ms, at 85.0 s. Mean sessions in that second: transaction/Client/ClientRead 369, transaction/Scheduler/CpuQueue 206, transaction/IPC/SyncRep 104
+- index: the longest attempt took 211 ms, at 91.5 s. Mean sessions in that second: transaction/Client/ClientRead 479, transaction/Scheduler/CpuQueue 220, transaction/IPC/SyncRep 99.2
+- logins: the longest attempt took 166 ms, at 103.8 s. Mean sessions in that second: transaction/Client/ClientRead 750, transaction/IPC/WalApply 402, transaction/Scheduler/CpuQueue 282
+- switchover: the longest attempt took 413 ms, at 113.3 s. Mean sessions in that second: transaction/Client/ClientRead 644, transaction/Scheduler/CpuQueue 249, transaction/IO/WalSync 47.9
+- p99 by client machine, ms: 3,077, 5,503, 2,510
+- p99 lag of its consumers, ms: 670, 30.3, 53.4
+
+- **The rate held, and the latency did not.** A backlog from the warmup lasted into `alone`, and `switches` had 1.6 cores of
+  steal. The later phases began without a backlog. `copy` and `logins` stayed under 200 ms, and the import, reports and the
+  index build reached 349-692 ms. No single attempt took over 215 ms in them, so the rest is time in the clients' queue.
+- **The limit is not usable:** the ceiling's own p99.9 was 184 ms, against 38 ms in the second run.
+- The CPU queue is still the largest wait in the server, at 4-11 ms per commit. Outside it, a commit takes 5-8 ms for a
+  round trip and sync of 2 ms.

@@ -8,7 +8,7 @@
 2. When a zone fails under 60 clusters at once, how long do the last ones take, and why? That needs hosts that are
    shared as in production: twelve, with 20 nodes each, and four client machines.
 
-Both use `bench.outages` with ebcbfb4, TLS and gateways. A power loss is a partition, followed by the loss of unsynced
+All runs use `bench.outages`, with ebcbfb4 unless stated, TLS and gateways. A power loss is a partition, followed by the loss of unsynced
 writes and of the node's witness, so that no peer gets a reset. A gap is the longest time without a commit.
 
 ## One cluster, first run
@@ -25,6 +25,25 @@ consumer. Each fault lasted 8 s and hit the primary's zone. The checker found no
 
 The report looked at 22 s after each fault. The hosts had 1-18% steal, and the backlog of a gap drained slowly. The
 consumer fell behind, which led to [a larger window](link-window.md).
+
+## One cluster, second and third run
+
+9dc7c00 on other VMs, with a least round trip of 1 ms and 3-5% steal, at 45,000/s. Unthrottled and without a consumer, they
+reached 55,000-78,000/s. The checker found no violation in 9,366,686 and 11,298,822 commits, and no session was disconnected or
+had an unknown outcome. The consumer had finished within 5 s of the load's end.
+
+| Zone | Second run, power: gap; latency over 200 ms, s | Links | Third run, power | Links |
+|---|---|---|---|---|
+| a | 1.60; 23 or more | 1.51; 13 | 0.01; 0 | 1.60; 22 or more |
+| b | 1.47; 23 or more | 1.59; 21 | 1.55; 22 or more | 0.02; 0 |
+| c | 1.68; 16 | 1.46; 21 | 0.01; 3 | 0.02; 5 |
+
+In the second run each fault hit the primary. In the third, only the two with a gap did. Zone b's machine was then destroyed, as a
+standby, and replaced under load. The new node copied its seed in 10 s, and voted 11 s after its start. The longest gap
+meanwhile was 0.014 s, and transactions exceeded 200 ms for 4 s.
+
+**Writes resume within 2 s, but the return to the latency target within 30 s is not shown.** A gap of 1.5 s leaves 70,000
+transactions in the clients' queues, which only the capacity above 45,000/s works off, and the next fault followed too soon.
 
 ## Sixty clusters
 
