@@ -84,6 +84,12 @@ standby copies pages. Separate machines and 32 free cores have not been measured
   merge took another 5-7 s, because the orders change the indexed column. The slowest order took 152 and 458 ms in two
   runs, against 62 and 154 ms before the build. Its cause was not found.
 
+## Type changes
+
+The first version rebuilt an expression index, and validated a check, only if the column's type OID changed. That was
+wrong: `ALTER COLUMN ... TYPE text` also sets the collation, on which `upper`, `lower`, `ILIKE` and regular expressions
+depend. The index kept its old keys, so lookups missed rows and duplicates passed. A new collation now counts too.
+
 ## Not built
 
 `COPY` into new storage must stay decodable, and a slot can appear until its commit begins. So its rows have to be in

@@ -162,6 +162,21 @@ def test_type_change_rewrites_only_where_postgres_does(shared_node, postgres, ol
     assert change_type(shared_node) == change_type(postgres)
 
 
+@pytest.mark.parametrize("dependent, state", [
+    ("CREATE INDEX ON words (upper(word))", SUCCESS),
+    ("CREATE INDEX ON words (id) WHERE upper(word) = 'É'", SUCCESS),
+    ("CREATE UNIQUE INDEX ON words (upper(word))", "23505"),
+    ("ALTER TABLE words ADD CHECK (id > 1 OR upper(word) = word)", "23514")])
+def test_new_collation_applies_to_indexes_and_checks(shared_node, dependent, state):
+    shared_node.execute('DROP TABLE IF EXISTS words;'
+                        'CREATE TABLE words (id int PRIMARY KEY, word text COLLATE "C");'
+                        "INSERT INTO words SELECT i, i FROM generate_series(3, 500) i;"
+                        f"INSERT INTO words VALUES (1, 'é'), (2, 'É'); {dependent}")
+    assert capture_sql_state(shared_node, "ALTER TABLE words ALTER word TYPE text") == state
+    assert shared_node.execute("SELECT id FROM words WHERE upper(word) = 'É' ORDER BY id + 0") == (
+        [(1,), (2,)] if state == SUCCESS else [(2,)])
+
+
 def test_widening_under_a_foreign_key_reads_no_row(node):
     def count_validations(statement):
         point = "foreign_key_before_validation"

@@ -485,10 +485,11 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
                     : types::quote_identifier(types::get_type_info(column.type.oid).name));
   }
   make_casts_explicit(column.number);
+  const types::Collation collation = resolve_column_collation(definition, type.oid, context_);
   // Otherwise expressions over the column give the same results, unless its rows are rewritten.
-  const bool changes_operators = column.type.oid != type.oid;
+  const bool changes_operators = column.type.oid != type.oid || column.collation != collation;
   column.type = type;
-  column.collation = resolve_column_collation(definition, type.oid, context_);
+  column.collation = collation;
   if (!column.default_expression.empty()) {
     bind_default(column);
   }
