@@ -61,3 +61,19 @@ follow from a refusal, such as a missing table.
 
 The remaining differences: a context omits the callers; a statement is planned again where PostgreSQL gives 42804; the
 operators such as `*<` and `information_schema.parameters` are missing; a record has no system columns.
+
+## Findings of a review
+
+- **`EXECUTE` was checked only by planned statements.** `ALTER TABLE` (a default, generated column, check or `USING`),
+  `ON DELETE SET DEFAULT` and the arguments of `EXECUTE` evaluate expressions without a plan, so any role could run a
+  revoked `SECURITY DEFINER` function. A check in each of these would miss the next such caller, so the runner checks
+  each call. Its cost per call was not measured. `USAGE` on the schema had the same gap. It belongs to naming a
+  function, not to calling it, so it is checked where a new expression is bound.
+- **A writer could skip a trigger.** `WHEN` was planned like a query, with the writer's `search_path`: a function
+  `sqrt(int)` in that path matched better than the built-in one that the condition named. It is now bound as a stored
+  expression.
+- **A built-in function hid a user's function** although `search_path` listed `pg_catalog`, or the extension's schema,
+  later. Candidates are now added in the path's order. Stored expressions would have to record `pg_catalog` in their
+  text to do the same, so they refuse the case.
+- **Two callers read the session's role instead of the acting one**: `CURRENT_USER` as a role name, and the check of a
+  slot's owner. A deferred trigger of a replication role could read the slots of the superuser who committed.

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 from slot_support import (
-    PEEK_CHANGES, capture_sql_state, collect_notices, create_slot, parse_item_ids)
+    PEEK_CHANGES, SUCCESS, capture_sql_state, collect_notices, create_slot, parse_item_ids)
 
 from harness.gateway import start_gateway
 from harness.system import wait_until
@@ -201,3 +201,67 @@ def test_refused_setting_statement_is_named(connection):
     for name, options in ("RESET ALL", ""), ("SET TRANSACTION", "READ ONLY"):
         with pytest.raises(psycopg.errors.FeatureNotSupported, match=f"{name} inside a function"):
             connection.execute(f"DO $$BEGIN {name} {options}; END$$")
+
+
+@pytest.mark.parametrize("path, expected", [
+    ("public", "A"), ("pg_catalog, public", "A"), ("public, pg_catalog", "user"),
+    ("missing, pg_catalog, public", "A"), ("public, public, pg_catalog", "user")])
+def test_search_path_orders_user_defined_and_built_in_functions(session, path, expected):
+    session.execute(f"""
+        CREATE FUNCTION upper(text) RETURNS text LANGUAGE sql AS $$SELECT 'user'$$;
+        CREATE FUNCTION lower(int) RETURNS text LANGUAGE sql AS $$SELECT 'user'$$;
+        SET search_path = {path};
+        CREATE VIEW public.labels AS SELECT upper('a')""")
+    assert session.execute("SELECT upper('a'), lower('B')").fetchone() == (expected, "b")
+    session.execute("RESET search_path")
+    assert session.execute("TABLE labels").fetchone() == (expected,)
+
+
+def test_search_path_orders_user_defined_and_extension_functions(session):
+    session.execute("""
+        CREATE EXTENSION pgcrypto; CREATE SCHEMA app;
+        CREATE FUNCTION app.digest(text, text) RETURNS bytea LANGUAGE sql
+            AS $$SELECT 'user'::bytea$$;
+        SET search_path = app, public""")
+    assert session.execute("SELECT digest('a'::text, 'md5')").fetchone() == (b"user",)
+
+
+@pytest.mark.parametrize("statement", [
+    "SELECT max(1)", "ALTER TABLE labels ALTER label SET DEFAULT upper('a')",
+    "ALTER TABLE labels ALTER label TYPE text USING '' || upper(label)",
+    "PREPARE echo(text) AS SELECT $1; EXECUTE echo(upper('a'))"])
+def test_call_that_cannot_follow_the_search_path_is_refused(session, statement):
+    session.execute("""
+        CREATE TABLE labels (label text CHECK (upper(label) = 'A'));
+        CREATE FUNCTION upper(text) RETURNS text LANGUAGE sql AS $$SELECT 'user'$$;
+        CREATE FUNCTION max(int) RETURNS int LANGUAGE sql AS 'SELECT 2';
+        SET search_path = public, pg_catalog;
+        ALTER TABLE labels RENAME label TO name; ALTER TABLE labels RENAME name TO label;
+        INSERT INTO labels VALUES ('a')""")
+    assert capture_sql_state(session, statement) == "0A000"
+
+
+CALLS_OUTSIDE_QUERIES = [
+    "ALTER TABLE items ADD code int DEFAULT vault.get_code()",
+    "ALTER TABLE items ADD code int GENERATED ALWAYS AS (vault.get_code()) STORED",
+    "ALTER TABLE items ADD CHECK (vault.get_code() > id)",
+    "ALTER TABLE items ALTER id TYPE bigint USING vault.get_code()",
+    "PREPARE echo(int) AS SELECT $1; EXECUTE echo(vault.get_code())",
+    "CREATE TABLE child (id int DEFAULT vault.get_code() REFERENCES items ON DELETE SET DEFAULT); "
+    "INSERT INTO items VALUES (42); INSERT INTO child VALUES (1); DELETE FROM items WHERE id = 1",
+    "CREATE FUNCTION echo(code int = vault.get_code()) RETURNS int LANGUAGE sql AS 'SELECT code'; "
+    "SELECT echo()"]
+
+
+@pytest.mark.parametrize("revocation, expected_state", [
+    ("", SUCCESS), ("REVOKE EXECUTE ON FUNCTION vault.get_code FROM PUBLIC", "42501"),
+    ("REVOKE USAGE ON SCHEMA vault FROM guest", "42501")], ids=["granted", "execute", "usage"])
+@pytest.mark.parametrize("statement", CALLS_OUTSIDE_QUERIES)
+def test_call_outside_a_query_needs_privileges(session, statement, revocation, expected_state):
+    session.execute(f"""
+        CREATE ROLE guest; CREATE SCHEMA vault; GRANT ALL ON SCHEMA vault, public TO guest;
+        CREATE FUNCTION vault.get_code() RETURNS int LANGUAGE sql IMMUTABLE SECURITY DEFINER
+            AS 'SELECT 42';
+        {revocation};
+        SET ROLE guest; CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)""")
+    assert capture_sql_state(session, statement) == expected_state

@@ -18,6 +18,7 @@ SETUP = """
     CREATE TRIGGER shift BEFORE INSERT ON items FOR EACH ROW EXECUTE FUNCTION shift_id();
     CREATE CONSTRAINT TRIGGER record AFTER INSERT OR UPDATE ON items INITIALLY DEFERRED
         FOR EACH ROW EXECUTE FUNCTION record_item()"""
+INSERT_AS_GUEST = "BEGIN; SET ROLE guest; INSERT INTO items VALUES (1); RESET ROLE; COMMIT"
 
 
 @pytest.fixture
@@ -103,3 +104,33 @@ def test_triggers_fire_once_through_a_switchover_and_a_restart(start_cluster):
     for member in cluster.nodes:
         assert member.execute("SELECT id FROM items ORDER BY 1") == [(3,), (11,), (12,), (14,)]
         assert member.fetch_value("SELECT count(*) FROM history") == 3
+
+
+def test_overload_in_the_search_path_does_not_change_a_condition(session):
+    session.execute("""
+        CREATE TRIGGER audit BEFORE INSERT ON items FOR EACH ROW
+            WHEN (sqrt(NEW.amount) > 0) EXECUTE FUNCTION record_item();
+        CREATE SCHEMA app;
+        CREATE FUNCTION app.sqrt(int) RETURNS int LANGUAGE sql AS 'SELECT 0';
+        SET search_path = app, public;
+        INSERT INTO items VALUES (1, 4)""")
+    assert session.execute("TABLE history").fetchall() == [("INSERT", 4)]
+
+
+def test_current_user_in_a_deferred_trigger_is_the_role_that_made_the_change(node):
+    node.execute(f"""{SETUP};
+        CREATE OR REPLACE FUNCTION record_item() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN ALTER ROLE CURRENT_USER SET statement_timeout = 1000; RETURN NEW; END';
+        CREATE ROLE guest; GRANT INSERT ON items TO guest""")
+    node.execute(INSERT_AS_GUEST)
+    assert node.execute("SELECT rolname FROM pg_roles WHERE rolconfig IS NOT NULL") == [("guest",)]
+
+
+def test_deferred_trigger_cannot_read_a_slot_of_the_committing_role(node):
+    node.execute(f"""{SETUP};
+        CREATE OR REPLACE FUNCTION record_item() RETURNS trigger LANGUAGE plpgsql AS
+            $$BEGIN PERFORM pg_logical_slot_peek_changes('feed', NULL, NULL); RETURN NEW; END$$;
+        CREATE ROLE guest REPLICATION; GRANT INSERT ON items TO guest""")
+    create_slot(node, "feed")
+    with node.connect() as session:
+        assert capture_sql_state(session, INSERT_AS_GUEST) == "42501"

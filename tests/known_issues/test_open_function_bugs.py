@@ -6,15 +6,6 @@ from tests.integration.slot_support import SUCCESS, capture_sql_state
 from tests.known_issues.support import check_result, mark_open_bug
 
 
-@mark_open_bug("built-in-hides-function")
-def test_search_path_can_put_a_function_before_the_built_in_one(connection):
-    connection.execute("""
-        CREATE FUNCTION upper(text) RETURNS text LANGUAGE sql AS $$SELECT 'user'$$;
-        SET search_path = public, pg_catalog""")
-    check_result(connection.execute("SELECT upper('a')").fetchone(), ("user",),
-                 known_failure=("A",))
-
-
 @mark_open_bug("parameter-default-has-no-dependency")
 @pytest.mark.parametrize("definition, default, drop", [
     ("FUNCTION get_label() RETURNS text LANGUAGE sql AS $$SELECT 'open'$$", "get_label()",
@@ -28,3 +19,19 @@ def test_parameter_default_prevents_a_drop(connection, definition, default, drop
                 AS 'SELECT label'""")
         sql_state = capture_sql_state(connection, f"DROP {drop}")
     check_result(sql_state, "2BP01", known_failure=SUCCESS)
+
+
+@mark_open_bug("parameter-default-has-no-dependency")
+@pytest.mark.parametrize("rename, sql_state", [
+    ("FUNCTION get_label RENAME TO get_name", "42883"), ("TYPE stage RENAME TO phase", "42704")],
+    ids=["function", "enum"])
+def test_parameter_default_follows_a_rename(connection, rename, sql_state):
+    with connection.transaction(force_rollback=True):
+        connection.execute(f"""
+            CREATE FUNCTION get_label() RETURNS text LANGUAGE sql AS $$SELECT 'open'$$;
+            CREATE TYPE stage AS ENUM ('open');
+            CREATE FUNCTION echo(label text = get_label() || 'open'::stage::text) RETURNS text
+                LANGUAGE sql AS 'SELECT label';
+            ALTER {rename}""")
+        actual_state = capture_sql_state(connection, "SELECT echo()")
+    check_result(actual_state, SUCCESS, known_failure=sql_state)

@@ -80,10 +80,11 @@ node::SlotUser Session::get_slot_user() const {
                       .role_oid = status_.user_oid,
                       .is_replication = status_.is_replication};
   const catalog::CatalogPtr catalog = get_node().get_database().get_catalog();
-  if (const sql::Authorizer authorizer(*catalog, role_oid_); !authorizer.is_superuser()) {
-    user.permitted_role_oids = {role_oid_};
+  const Oid role_oid = get_role_oid();
+  if (const sql::Authorizer authorizer(*catalog, role_oid); !authorizer.is_superuser()) {
+    user.permitted_role_oids = {role_oid};
     for (const catalog::Role* role : sql::list_roles(*catalog)) {
-      if (role->oid != role_oid_ && authorizer.has_privileges_of(role->oid)) {
+      if (role->oid != role_oid && authorizer.has_privileges_of(role->oid)) {
         user.permitted_role_oids.push_back(role->oid);
       }
     }

@@ -1,6 +1,8 @@
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/routine_binder.h"
+#include "sql/ddl/routine_dependencies.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/lexer.h"
 
@@ -18,9 +20,11 @@ sql::BindEnvironment make_bind_environment(Session& session) {
 types::Value evaluate_argument(Session& session, const sql::Node& argument, size_t index,
                                types::Type type) {
   const catalog::Column column{.name = fmt::format("${}", index + 1), .type = type};
-  return sql::StandaloneEvaluator(
-             bind_default_expression(argument, column, make_bind_environment(session)), session)
-      .evaluate_row();
+  const sql::BindEnvironment environment = make_bind_environment(session);
+  sql::StandaloneExpression bound = bind_default_expression(argument, column, environment);
+  reject_preceding_overloads(argument, environment);
+  sql::ddl::check_routine_schemas(bound, session);
+  return sql::StandaloneEvaluator(std::move(bound), session).evaluate_row();
 }
 
 // Returns the query of the PREPARE statement `text`. The keyword AS is reserved.

@@ -4,6 +4,7 @@
 
 #include "sql/binder/grouping.h"
 #include "sql/binder/modify_binder.h"
+#include "sql/binder/parameter_names.h"
 #include "sql/binder/query_binder.h"
 #include "sql/parser/parser.h"
 #include "sql/virtual_table.h"
@@ -28,6 +29,7 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
   }
   Scope scope(state);
   scope.parameter_names = parameter_names;
+  state.is_stored_expression = parameter_names != nullptr && parameter_names->is_stored_expression;
   state.top_with_clause = &statement["withClause"];
   BoundStatement result{statement.has_type("SelectStmt") ? std::move(*bind_query(statement, scope))
                                                          : bind_modification(statement, scope),

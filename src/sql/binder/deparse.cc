@@ -199,6 +199,11 @@ class Deparser {
       arguments.back() = "VARIADIC " + arguments.back();
     }
     const Node& names = node["funcname"];
+    if (names.size() == 1 && renaming_.old_column_name.empty() &&
+        renaming_.new_catalog == nullptr &&
+        renaming_.added_casts == nullptr) {  // Otherwise the text was already stored.
+      reject_preceding_overloads(names.at(0).get_string(), environment_);
+    }
     const catalog::Schema* schema =
         names.size() == 1 ? find_stored_function_schema(names.at(0).get_string(), environment_)
                           : nullptr;

@@ -26,6 +26,7 @@ struct ParameterName {
 struct ParameterNames {
   std::vector<ParameterName> parameters;  // By parameter index. Earlier names hide later ones.
   NameConflict conflict = NameConflict::kError;
+  bool is_stored_expression = false;  // As in BindState, for the whole statement.
 };
 
 // These two are internal to the binder, and require scope.parameter_names.

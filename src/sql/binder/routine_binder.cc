@@ -19,6 +19,17 @@ bool has_built_in_function(const std::string& name, const BindEnvironment& envir
                                        find_function_schema(environment.catalog, name) != nullptr));
 }
 
+// Returns the part of the search path before the schema of the built-in function `name`.
+std::span<const std::string> list_preceding_schemas(const std::string& name,
+                                                    const BindEnvironment& environment) {
+  const std::span<const std::string> path = environment.search_path;
+  if (const catalog::Schema* schema = find_function_schema(environment.catalog, name)) {
+    return {path.begin(), std::ranges::find(path, schema->name)};
+  }
+  const auto position = std::ranges::find(path, "pg_catalog");
+  return {path.begin(), position != path.end() ? position : path.begin()};
+}
+
 void add_overloads(std::span<const catalog::RoutinePtr> routines, const Node& call,
                    const catalog::Catalog& catalog, UserOverloads& overloads) {
   const size_t first_index = overloads.functions.size();
@@ -101,11 +112,17 @@ UserOverloads find_user_overloads(const Node& call, const Scope& scope) {
     add_schema(catalog.find_schema(names[0]));
   } else if (names.size() == 1 && is_stored) {
     add_schema(find_stored_function_schema(name, state.environment));
-  } else if (names.size() == 1 && !is_window_function(name) &&
-             !state.environment.functions.is_aggregate(name)) {
+  } else if (names.size() == 1 &&
+             (is_window_function(name) || state.environment.functions.is_aggregate(name))) {
+    reject_preceding_overloads(name, state.environment);
+  } else if (names.size() == 1) {
+    const auto preceding_schemas = list_preceding_schemas(name, state.environment);
     for (const std::string& schema_name : state.environment.search_path) {
       if (&*std::ranges::find(state.environment.search_path, schema_name) == &schema_name) {
         add_schema(catalog.find_schema(schema_name));
+      }
+      if (!preceding_schemas.empty() && &schema_name == &preceding_schemas.back()) {
+        overloads.preceding_count = overloads.functions.size();
       }
     }
   }
@@ -156,6 +173,30 @@ Expression make_routine_call(const Node& call, ResolvedFunction resolved,
         make_record_fields(compiled.describe_output_record(list_types(result.arguments)));
   }
   return result;
+}
+
+void reject_preceding_overloads(const std::string& name, const BindEnvironment& environment) {
+  if (!environment.catalog.has_routines() || !has_built_in_function(name, environment)) {
+    return;
+  }
+  for (const std::string& schema_name : list_preceding_schemas(name, environment)) {
+    if (const catalog::Schema* schema = environment.catalog.find_schema(schema_name);
+        schema != nullptr && !environment.catalog.find_overloads(schema->oid, name).empty()) {
+      throw Error(sql_state::kFeatureNotSupported,
+                  "choosing between function {}.{} and the built-in one is not supported here",
+                  schema_name, name)
+          .with_hint("Qualify the function's name with its schema.");
+    }
+  }
+}
+
+void reject_preceding_overloads(const Node& expression, const BindEnvironment& environment) {
+  if (expression.has_type("FuncCall") && expression["funcname"].size() == 1) {
+    reject_preceding_overloads(expression["funcname"].at(0).get_string(), environment);
+  }
+  for (const Node& child : expression) {
+    reject_preceding_overloads(child, environment);
+  }
 }
 
 const catalog::Schema* find_stored_function_schema(const std::string& name,

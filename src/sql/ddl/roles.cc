@@ -5,13 +5,14 @@
 #include "sql/access/privileges.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/parser/options.h"
+#include "transaction/transaction.h"
 
 namespace walshift::sql::ddl {
 namespace {
 
 using catalog::Role;
 
-std::string read_role_name(const Node& specification, const SessionContext& session) {
+std::string read_role_name(const Node& specification, SessionContext& session) {
   const std::string& type = specification["roletype"].get_string();
   if (type == "ROLESPEC_CSTRING") {
     return specification["rolename"].get_string();
@@ -19,7 +20,9 @@ std::string read_role_name(const Node& specification, const SessionContext& sess
   if (type == "ROLESPEC_SESSION_USER") {
     return session.find_setting("session_authorization").value_or("");
   }
-  return type == "ROLESPEC_PUBLIC" ? "public" : session.get_user_name();
+  return type == "ROLESPEC_PUBLIC"
+             ? "public"
+             : get_role_name(*session.get_transaction().get_catalog(), session.get_role_oid());
 }
 
 // `password` is plain text, or a verifier that the client has computed.
@@ -222,7 +225,7 @@ std::string execute_alter_role_setting(const Node& statement, Context& context) 
   if (!statement["role"] || kind == "VAR_SET_MULTI") {
     throw_unsupported(statement["role"] ? "ALTER ROLE ... SET TRANSACTION" : "ALTER ROLE ALL");
   }
-  const SessionContext& session = context.get_session();
+  SessionContext& session = context.get_session();
   const Oid oid =
       require_role(context.get_catalog(), read_role_name(statement["role"], session)).oid;
   if (oid != session.get_role_oid()) {

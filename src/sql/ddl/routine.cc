@@ -69,8 +69,10 @@ RoutineParameter read_parameter(const Node& node, Context& context) {
       throw_unsupported("a default value of a VARIADIC or polymorphic parameter");
     }
     const BindEnvironment environment = context.make_bind_environment();
-    bind_default_expression(value, {.name = parameter.name, .type = parameter.type_oid},
-                            environment);
+    check_routine_schemas(
+        bind_default_expression(value, {.name = parameter.name, .type = parameter.type_oid},
+                                environment),
+        context.get_session());
     parameter.default_expression = deparse_expression(value, environment);
   }
   return parameter;

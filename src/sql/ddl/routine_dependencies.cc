@@ -114,6 +114,12 @@ void lock_used_routines(const Table& table, Context& context) {
   }
 }
 
+void check_routine_schemas(const StandaloneExpression& expression, SessionContext& session) {
+  for (const catalog::RoutinePtr& routine : expression.routines) {
+    Authorizer(session).check_privilege(routine->schema_oid, privilege::kUsage);
+  }
+}
+
 void put_routine(Routine routine, Context& context) {
   const Routine* old_routine = context.get_catalog().find_routine(routine.oid);
   std::set<std::string> names{types::quote_identifier(routine.name) + '('};

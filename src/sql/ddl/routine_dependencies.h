@@ -10,6 +10,9 @@ namespace walshift::sql::ddl {
 void lock_routine_types(const catalog::Routine& routine, Context& context);
 void lock_used_routines(const catalog::Table& table, Context& context);
 
+// Throws 42501 unless the current role has USAGE on the schema of each function in `expression`.
+void check_routine_schemas(const StandaloneExpression& expression, SessionContext& session);
+
 // Stores a new or changed function. Throws 0A000 if the name in a stored expression would then mean
 // another function, or none.
 void put_routine(catalog::Routine routine, Context& context);

@@ -5,7 +5,9 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
+#include "sql/binder/routine_binder.h"
 #include "sql/ddl/column_options.h"
+#include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
@@ -180,6 +182,7 @@ StandaloneExpression TableEditor::bind_default(catalog::Column& column) {
   std::string& text = column.default_expression;
   StandaloneExpression bound =
       bind_default_expression(*parse_expression(text), column, context_.make_bind_environment());
+  check_routine_schemas(bound, context_.get_session());
   text = resolve_time_literals(text, bound.expression, context_.get_session());
   return bound;
 }
@@ -474,6 +477,8 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
         {column.number,
          bind_table_expression(using_expression ? using_expression : *old_value, *original_, type,
                                "transform expressions", environment)});
+    reject_preceding_overloads(using_expression, environment);
+    check_routine_schemas(conversions_.back().expression, context_.get_session());
     needs_rewrite_ = true;
   }
   // A string constant keeps the type that it had as the default of the old column.

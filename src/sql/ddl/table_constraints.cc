@@ -5,6 +5,7 @@
 
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
+#include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/trigger.h"
@@ -99,6 +100,7 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
 void TableEditor::add_check(const Node& constraint) {
   const Node& expression = constraint["raw_expr"];
   const StandaloneExpression bound = bind_check(expression);
+  check_routine_schemas(bound, context_.get_session());
   reject_oidvector(bound.expression, "a check constraint");
   reject_variable_abbreviations(bound.expression, "a check constraint");
   check_named_sequences(bound.expression, context_.get_session());

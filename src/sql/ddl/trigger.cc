@@ -4,6 +4,7 @@
 
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
+#include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/signature.h"
@@ -72,7 +73,8 @@ std::string read_condition(const Node& condition, const Trigger& trigger, const 
       })) {
     throw_unsupported("a system column in a trigger's WHEN condition");
   }
-  bind_trigger_condition(condition, table, environment);
+  check_routine_schemas(bind_trigger_condition(condition, table, environment),
+                        context.get_session());
   for (const RowReference& reference : references) {
     check_row_reference(reference, trigger, table);
   }

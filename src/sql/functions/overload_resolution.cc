@@ -106,13 +106,15 @@ bool bind_types(Candidate& candidate, std::span<const Type> inputs) {
 // without VARIADIC.
 bool is_hidden(const Candidate& candidate, std::span<const Candidate> earlier_candidates) {
   const Function& function = *candidate.function;
-  return function.routine != nullptr &&
-         std::ranges::any_of(earlier_candidates, [&](const Candidate& earlier) {
-           const catalog::Routine* routine = earlier.function->routine;
-           return earlier.parameter_types == candidate.parameter_types &&
-                  (routine == nullptr || routine->schema_oid != function.routine->schema_oid ||
-                   (function.is_variadic && !earlier.function->is_variadic));
-         });
+  const auto get_schema_oid = [](const Function& each) {
+    return each.routine != nullptr ? each.routine->schema_oid : kInvalidOid;
+  };
+  return std::ranges::any_of(earlier_candidates, [&](const Candidate& earlier) {
+    return (get_schema_oid(function) != get_schema_oid(*earlier.function) ||
+            (function.routine != nullptr && function.is_variadic &&
+             !earlier.function->is_variadic)) &&
+           earlier.parameter_types == candidate.parameter_types;
+  });
 }
 
 // Keeps the candidates with the most arguments for which `predicate(input, parameter)` holds.
@@ -257,7 +259,7 @@ std::vector<ResolvedFunction> select_overloads(const std::list<Function>& overlo
                                                std::span<const Type> argument_types,
                                                std::span<const std::string> argument_names,
                                                bool is_operator,
-                                               std::span<const Function* const> user_overloads) {
+                                               const UserOverloads& user_overloads) {
   std::vector<Candidate> candidates;
   const auto add_candidate = [&](const Function& function) {
     auto candidate = map_arguments(function, argument_types.size(), argument_names);
@@ -265,8 +267,12 @@ std::vector<ResolvedFunction> select_overloads(const std::list<Function>& overlo
       candidates.push_back(std::move(*candidate));
     }
   };
+  const std::span user_functions(user_overloads.functions);
+  for (const Function* function : user_functions.first(user_overloads.preceding_count)) {
+    add_candidate(*function);
+  }
   std::ranges::for_each(overloads, add_candidate);
-  for (const Function* function : user_overloads) {
+  for (const Function* function : user_functions.subspan(user_overloads.preceding_count)) {
     add_candidate(*function);
   }
   if (candidates.size() > 1) {

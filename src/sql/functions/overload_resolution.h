@@ -6,9 +6,10 @@ namespace walshift::sql {
 
 // Returns the best matches among `overloads` by the rules in chapter 10 of PostgreSQL's manual:
 // none, one, or several if the call is ambiguous. Only a single match has concrete types.
-std::vector<ResolvedFunction> select_overloads(
-    const std::list<Function>& overloads, std::span<const types::Type> argument_types,
-    std::span<const std::string> argument_names, bool is_operator,
-    std::span<const Function* const> user_overloads = {});
+std::vector<ResolvedFunction> select_overloads(const std::list<Function>& overloads,
+                                               std::span<const types::Type> argument_types,
+                                               std::span<const std::string> argument_names,
+                                               bool is_operator,
+                                               const UserOverloads& user_overloads = {});
 
 }  // namespace walshift::sql

@@ -209,8 +209,7 @@ ResolvedFunction FunctionRegistry::resolve_function(std::string_view name,
   const auto& overloads =
       find_overloads(has_variadic_array ? variadic_array_overloads_ : overloads_,
                      user_overloads.excludes_built_ins ? "" : name);
-  auto matches =
-      select_overloads(overloads, argument_types, argument_names, false, user_overloads.functions);
+  auto matches = select_overloads(overloads, argument_types, argument_names, false, user_overloads);
   if (matches.size() == 1) {
     return std::move(matches[0]);
   }

@@ -31,6 +31,7 @@ struct ResolvedFunction {
 struct UserOverloads {
   std::vector<const Function*> functions;
   bool excludes_built_ins = false;
+  size_t preceding_count = 0;  // Of the functions whose schemas precede that of the built-in ones.
 };
 
 // Functions and operators, with PostgreSQL's overload resolution. An untyped literal, NULL or

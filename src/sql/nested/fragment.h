@@ -24,6 +24,8 @@ struct SqlFragment {
   std::string cache_key;     // It has a zero byte, so that no client's statement can match it.
   uint32_t index = 0;        // Among the fragments of its function.
   bool is_variable = false;  // It only selects variables[0].
+  // As in ParameterNames. Whoever sets it must change `cache_key`.
+  bool is_stored_expression = false;
 };
 
 // Later elements of `visible_names` hide earlier ones.

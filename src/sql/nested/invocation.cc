@@ -180,7 +180,8 @@ void Invocation::make_plan(const SqlFragment& fragment, PreparedFragment& prepar
     prepared.plan = engine.prepare(statement, {}, session_);
     return;
   }
-  auto names = std::make_shared<ParameterNames>(ParameterNames{.conflict = fragment.conflict});
+  auto names = std::make_shared<ParameterNames>(ParameterNames{
+      .conflict = fragment.conflict, .is_stored_expression = fragment.is_stored_expression});
   for (const VariableName& name : fragment.variables) {
     ParameterName& parameter = names->parameters.emplace_back(name.name);
     if (const TypedValue& variable = variables_[name.slot];

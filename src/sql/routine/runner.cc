@@ -1,5 +1,6 @@
 #include "sql/routine/runner.h"
 
+#include "sql/access/privileges.h"
 #include "sql/plpgsql/interpreter.h"
 #include "sql/routine/sql_function.h"
 #include "sql/routine/trigger_function.h"
@@ -45,6 +46,9 @@ class LanguageRunner final : public RoutineRunner {
 
  private:
   RoutineResult run_function(const CompiledRoutine& compiled, const FunctionCall& call) {
+    // Schema changes, referential actions and arguments of EXECUTE call without a statement's
+    // check.
+    Authorizer(call.session).check_privilege(compiled.get_routine().oid, privilege::kExecute);
     RoutineResult result(compiled, call);
     Invocation::run(*host_, &compiled.get_routine(), [&](Invocation& invocation) {
       (is_sql_function(compiled) ? run_sql_function : plpgsql::run_function)(compiled, call,

@@ -67,8 +67,11 @@ Value make_argument_array(const catalog::Trigger& trigger) {
 
 bool run_trigger_condition(const TriggerCall& call, RoutineHost& host) {
   static const VariableName kNames[] = {{0, {.name = "old"}}, {1, {.name = "new"}}};
-  const SqlFragment fragment = make_fragment("SELECT (" + call.trigger.condition + ")::boolean",
-                                             kNames, NameConflict::kError, 0);
+  SqlFragment fragment = make_fragment("SELECT (" + call.trigger.condition + ")::boolean", kNames,
+                                       NameConflict::kError, 0);
+  // Otherwise an overload in the writer's search path could decide whether the trigger fires.
+  fragment.is_stored_expression = true;
+  fragment.cache_key.insert(0, 1, '\0');
   bool is_true = false;
   Invocation::run(host, nullptr, [&](Invocation& invocation) {
     const types::RowFields fields =
