@@ -304,6 +304,18 @@ def test_new_storage_ends_the_load(node, statement):
     check_index(node)
 
 
+def test_rebuild_keeps_a_copy_that_has_become_a_constraint(node):
+    node.execute(CREATE_INDEX)
+    with ThreadPoolExecutor(1) as executor, \
+            hold_injection_point(node, "index_build_before_step") as wait_for_hits:
+        build = executor.submit(capture_sql_state, node, "REINDEX INDEX CONCURRENTLY items_code")
+        wait_for_hits()
+        node.execute("REINDEX TABLE items; DROP INDEX items_code;"
+                     "ALTER TABLE items ADD UNIQUE USING INDEX items_code_ccnew")
+    assert capture_sql_state(node, "INSERT INTO items VALUES (0, md5('1'))") == "23505"
+    assert build.result() == "55000"
+
+
 def test_dropped_index_ends_the_load(node):
     with pause_build(node, "load_after_block", "42704"):
         node.execute("DROP INDEX items_code")

@@ -101,6 +101,12 @@ class ConcurrentBuild {
     catalog::Table table = *locked_table;
     const catalog::Index& built = *locked_table->find_index(index_oid_);
     if (is_rebuild_) {
+      // REINDEX has made the copy an ordinary index, on which constraints can depend.
+      if (built.rebuilt_oid == kInvalidOid) {
+        throw Error(sql_state::kObjectNotInPrerequisiteState,
+                    "index \"{}\" was concurrently reindexed, and remains as a separate index",
+                    built.name);
+      }
       std::erase_if(table.indexes, [&](const auto& index) { return index.oid == index_oid_; });
     }
     for (catalog::Index& index : table.indexes) {
