@@ -83,3 +83,9 @@ failed in only one of two earlier runs, so one success is weak evidence.
 
 **A backup's hold** was first revoked at once. In 2 of 10 runs its test's filler then took the freed space too, while
 it was still filling the disk. A shortage must now last 1.5 s, which also spares a long backup a brief dip.
+
+## At full size
+
+One run of 9dc7c00, before replay was slowed, on four 8-core VMs with 24 GB free each: eight sessions loaded 77,300,002 rows
+(13,946 MB) in 250 s, and the slowest transaction took 0.8 s. No statement failed, no node reseeded, and all had the same rows.
+The least available space was 6,379 MB.
