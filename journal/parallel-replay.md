@@ -74,3 +74,9 @@ The target is **missed** by a factor of two to three.
   would need 15-24 cores. A flush's profile is RocksDB's own: LZ4 16%, and the tree's cursor 5%. So flushes were left as they are.
 
 The replication thread took at most 0.3 µs per row here, and was not changed.
+
+## An open doubt
+
+After the doubled limit was reverted, the slowest order beside batch imports still took 177-208 ms, against 85-127 ms with
+ebcbfb4 (one run each, testing builds, four cores, load average 145). So that limit explains the higher median, but not the
+higher maximum. Replay may wait for a helper thread that has lost its core; that is untested.

@@ -125,3 +125,16 @@ decompression about 4%. Reads from the disk itself were not profiled.
 - **A commit wakes its session once more,** only to release its locks and send a response that is already known.
 - Statistics cost 5% only while tables keep doubling: after 8 s of load they took under 2% in most runs. They are unchanged.
 - One session's single-row commit was not slower here: 930-1,230/s against PostgreSQL 18's 490-790/s, on three nodes each.
+
+## The unreserved mix against 2f34b4c
+
+`python3 -m bench --no-postgres --targets T2 --seconds 12 --client-threads 8`, alternately on 32 cores, with direct sessions,
+three consumers and checked results:
+
+| Commit | Commits/s (steal) | Consumers' catch-up, s |
+|---|---|---|
+| 2f34b4c | 118,410 (0.3%); 127,315 (0.1%); 120,853 (0.7%) | 1.0-1.2 |
+| 7b53f30 | 117,258 (0.2%); 101,560 (1.4%); 115,406 (0.1%) | 0.1-0.4 |
+
+The median is 4.5% lower, so the gains through gateways do not reach this load. A quarter of the machine is idle in both. The newer
+build's consumers stay closer, which costs time during the run; whether that explains the difference was not measured.
