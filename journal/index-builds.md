@@ -94,3 +94,10 @@ depend. The index kept its old keys, so lookups missed rows and duplicates passe
 
 `COPY` into new storage must stay decodable, and a slot can appear until its commit begins. So its rows have to be in
 the transaction's chunks. Replay could pass ascending runs of those to the `FileIngester` without a new format.
+
+## Ingestion after a full disk
+
+A random fault history aborted a node in `IngestExternalFile` (`number > 0`), one second after a flush had failed with
+`ENOSPC`. It recurred several times in 15 repetitions of that fault beside index builds. RocksDB 7.8 apparently still counts as stopped
+after its recovery, with no error to return, and so reserves no file number. A store that has had a background error therefore
+writes a load's entries through the memtable until it is reopened.

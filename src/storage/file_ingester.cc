@@ -197,7 +197,7 @@ bool FileIngester::try_load_file(const Job& job, const Path& path) {
     if (write_file(job, path)) {
       runtime::pause_at_injection_point("store_before_ingestion");
       wait_for_wal_();
-      ingest_file(path);
+      can_ingest_files() ? ingest_file(path) : write_entries(job);
     }
     return true;
   } catch (const Error& error) {
@@ -205,6 +205,51 @@ bool FileIngester::try_load_file(const Job& job, const Path& path) {
       throw;
     }
     return false;
+  }
+}
+
+// Stops early if the job is cancelled.
+void FileIngester::visit_entries(const Job& job, const EntryVisitor& visit_entry) const {
+  std::string value;
+  for (const auto& [lsn, block] : job.input.blocks) {
+    for (SortedBlockReader reader(block); !job.is_cancelled && reader.read_entry();) {
+      if (!is_included_(reader.get_key(), lsn)) {
+        encode_versioned_value({lsn, reader.get_value()}, value);
+        visit_entry(reader.get_key(), value);
+      }
+    }
+  }
+}
+
+// Once RocksDB 7.8 has recovered from a failed write, each ingestion aborts the process.
+bool FileIngester::can_ingest_files() const {
+  uint64_t error_count = 0;
+  database_.GetIntProperty(rocksdb::DB::Properties::kBackgroundErrors, &error_count);
+  return error_count == 0 && !has_failed_ingestion_;
+}
+
+void FileIngester::write_entries(const Job& job) {
+  constexpr size_t kBatchSize = size_t{64} << 10;
+  rocksdb::WriteBatch batch;
+  const auto write_batch = [&] {
+    rocksdb::WriteOptions options;
+    options.disableWAL = true;
+    const SequenceLock lock(*this);
+    check_status(database_.Write(options, &batch), "load");
+    batch.Clear();
+  };
+  visit_entries(job, [&](std::string_view key, std::string_view value) {
+    throw_on_failure(batch.Put(key, value), "load");
+    if (batch.GetDataSize() >= kBatchSize) {
+      write_batch();
+    }
+  });
+  write_batch();
+  // In that state, Flush makes the memtable immutable, but does not wait for its file.
+  check_status(database_.Flush({}), "load");
+  for (uint64_t count = 1; count > 0 && !job.is_cancelled;) {
+    runtime::sleep_for(10ms, runtime::Interrupts::kNone);
+    database_.GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &count);
   }
 }
 
@@ -217,18 +262,12 @@ bool FileIngester::write_file(const Job& job, const Path& path) const {
   throw_on_failure(options.env->CreateDirIfMissing(directory_), "load");
   throw_on_failure(writer.Open(path), "load");
   bool has_entries = false;
-  std::string value;
-  for (const auto& [lsn, block] : job.input.blocks) {
-    if (job.is_cancelled) {
-      return false;
-    }
-    for (SortedBlockReader reader(block); reader.read_entry();) {
-      if (!is_included_(reader.get_key(), lsn)) {
-        encode_versioned_value({lsn, reader.get_value()}, value);
-        throw_on_failure(writer.Put(reader.get_key(), value), "load");
-        has_entries = true;
-      }
-    }
+  visit_entries(job, [&](std::string_view key, std::string_view value) {
+    throw_on_failure(writer.Put(key, value), "load");
+    has_entries = true;
+  });
+  if (job.is_cancelled) {
+    return false;
   }
   if (has_entries) {
     throw_on_failure(writer.Finish(), "load");
@@ -248,6 +287,9 @@ void FileIngester::ingest_file(const Path& path) {
     options.allow_global_seqno = true;
     const SequenceLock lock(*this);
     status = database_.IngestExternalFile({path}, options);
+  }
+  if (!status.ok()) {
+    has_failed_ingestion_ = true;
   }
   check_status(status, "load");
 }

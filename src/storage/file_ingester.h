@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <list>
 #include <map>
@@ -66,6 +67,7 @@ class FileIngester {
     uint64_t previous_size = 0;  // Of the load's earlier files.
   };
   using OpenFiles = std::map<std::string, Blocks>;  // By prefix.
+  using EntryVisitor = std::function<void(std::string_view key, std::string_view value)>;
   struct Job;
 
   void submit_file(OpenFiles::iterator file, size_t part_count) REQUIRES(mutex_);
@@ -75,6 +77,9 @@ class FileIngester {
   void remove_finished_jobs();
   void run_job(Job& job);
   bool try_load_file(const Job& job, const Path& path);
+  void visit_entries(const Job& job, const EntryVisitor& visit_entry) const;
+  bool can_ingest_files() const;
+  void write_entries(const Job& job);
   bool write_file(const Job& job, const Path& path) const;
   void ingest_file(const Path& path);
 
@@ -84,6 +89,7 @@ class FileIngester {
   const EntryFilter is_included_;
   const size_t file_size_;  // Of the blocks.
   const size_t max_job_count_;
+  std::atomic<bool> has_failed_ingestion_ = false;
 
   Mutex mutex_;
   runtime::WaitQueue job_end_ GUARDED_BY(mutex_);

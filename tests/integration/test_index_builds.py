@@ -4,6 +4,7 @@ WALSHIFT_INDEX_SEED_COUNT sets the number of seeds of the random test.
 """
 
 import contextlib
+import errno
 import itertools
 import os
 import random
@@ -187,6 +188,20 @@ def test_build_continues_after_its_loaded_keys(start_cluster):
     wait_until(lambda: list_indexes(node) == [("items_code", True, True)], "the resumed build")
     check_index(node)
     assert re.search(r'resuming the build of index "items_code" after [1-9]', node.read_log())
+
+
+def test_build_follows_a_flush_that_failed_for_lack_of_space(start_cluster, restart_with_faults):
+    [node] = start_cluster(1, SETTINGS).nodes
+    faults = restart_with_faults(node)
+    create_items(node)
+    with faults.fail_calls("sync_errno", errno.ENOSPC, "store/0", max_failure_count=1):
+        wait_until(lambda: capture_sql_state(node, "CHECKPOINT") == SUCCESS
+                   and faults.failure_count, "a checkpoint after the failed sync")
+    node.execute(CREATE_INDEX)
+    node.execute("CHECKPOINT")
+    node.kill()
+    node.start()
+    check_index(node)
 
 
 @pytest.mark.parametrize("definition, key, condition", [
