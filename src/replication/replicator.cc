@@ -1,48 +1,29 @@
 #include "replication/replicator.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
-#include <cstdlib>
 
 #include "common/arithmetic.h"
-#include "common/check.h"
-#include "common/codec.h"
 #include "common/crypto.h"
 #include "common/log.h"
 #include "common/mutex.h"
-#include "replication/address_verifier.h"
 #include "replication/commit_file.h"
-#include "replication/cpu_monitor.h"
 #include "replication/failure_log.h"
+#include "replication/local_environment.h"
+#include "replication/messenger.h"
 #include "replication/parallel_seed.h"
+#include "replication/peer_acceptor.h"
 #include "replication/peer_network.h"
-#include "replication/problems.h"
+#include "replication/problem_detector.h"
 #include "replication/receiver.h"
-#include "replication/reseed.h"
-#include "replication/vote_file.h"
+#include "replication/seed_server.h"
 #include "replication/witness_file.h"
-#include "runtime/handshake_queue.h"
 #include "runtime/time_slice.h"
 
 namespace walshift::replication {
 namespace {
 
-constexpr size_t kMaxHandshakeCount = 64;
 constexpr Duration kMembershipChangeTimeout = 10s;
 constexpr Duration kCommitSaveInterval = 1s;
-constexpr Duration kDiscardPermitDuration = 5s;
-constexpr Duration kDiskFullRetryInterval = 200ms;
-
-// The first byte of a frame on a control channel.
-enum class ControlTag : char {
-  kConsensus = 'c',
-  kApplication = 'a',
-  kClientAddress = 'd',
-  kHotSet = 'h',
-  kArchiveReport = 's',
-  kLowLagRequest = 'l'
-};
 
 consensus::Configuration make_configuration(const Options& options, uint64_t random_seed) {
   validate_options(options);
@@ -50,38 +31,26 @@ consensus::Configuration make_configuration(const Options& options, uint64_t ran
           random_seed};
 }
 
-consensus::DurableState load_durable_state(const Path& directory, wal::Wal& wal,
-                                           const CommitFile& commit_file) {
-  consensus::DurableState state = load_vote_file(directory);
-  if (wal.has_lost_durable_records() || commit_file.was_wal_older()) {
-    state.is_recovering = true;
-    save_vote_file(directory, state);
-    wal.clear_lost_durable_records();
-  }
-  return state;
-}
-
 }  // namespace
 
 // Drives Consensus on one event loop, which also runs every peer connection. Other threads only
 // read what that loop publishes, and post work to it.
-class Replicator::Implementation final : private consensus::Environment {
+class Replicator::Implementation final : public LocalEnvironment {
  public:
   Implementation(Options options, wal::Wal& wal, Listener& listener)
-      : options_(std::move(options)),
-        wal_(wal),
-        listener_(listener),
+      : LocalEnvironment(std::move(options), wal, listener),
         commit_file_(options_.directory, wal),
         commit_watermark_(std::min(std::max(options_.committed_lsn, commit_file_.get_lsn()),
                                    wal.get_flush_position().lsn),
                           std::make_unique<runtime::LsnHistory>()),
         peer_hold_(wal.get_retention().acquire_oldest_hold("the peers")),
-        socket_listener_(loop_, runtime::parse_address(configured_address_)),
+        address_verifier_(loop_, options_, incarnation_),
+        acceptor_(loop_, configured_address_, options_, incarnation_, address_verifier_,
+                  std::bind_front(&Implementation::serve_channel, this)),
         witness_file_(options_, wal),
         consensus_(make_configuration(options_, incarnation_), *this, witness_file_.get_witness(),
-                   load_durable_state(options_.directory, wal, commit_file_),
-                   commit_watermark_.get_lsn(), get_monotonic_time()),
-        address_verifier_(loop_, options_, incarnation_),
+                   load_durable_state(commit_file_), commit_watermark_.get_lsn(),
+                   get_monotonic_time()),
         network_(loop_, options_, incarnation_,
                  {std::bind_front(&Implementation::handle_connection_change, this),
                   std::bind_front(&Implementation::handle_control_frame, this)}),
@@ -99,7 +68,7 @@ class Replicator::Implementation final : private consensus::Environment {
   void start() {
     loop_.post(runtime::request_short_time_slice);
     loop_.spawn([this] { run_timer(); });
-    loop_.spawn([this] { run_acceptor(); });
+    loop_.spawn([this] { acceptor_.accept_connections(); });
     network_.start();
     loop_.spawn([this] { verify_own_address(); });
     loop_.spawn([this] { run_commit_saver(); });
@@ -121,83 +90,19 @@ class Replicator::Implementation final : private consensus::Environment {
 
   // consensus::Environment
 
-  wal::LogPosition get_insert_position() const override { return wal_.get_insert_position(); }
-  wal::LogPosition get_flush_position() const override { return wal_.get_flush_position(); }
-  wal::TermHistory get_term_history() const override { return wal_.get_term_history(); }
-  bool is_inside_record(Lsn lsn) const override { return wal_.is_inside_record(lsn); }
-  TimePoint get_disk_wait_start() const override { return wal_.get_disk_wait_start(); }
-  TimePoint get_read_wait_start() const override { return options_.get_read_wait_start(); }
-  bool is_disk_full() const override { return wal_.is_out_of_space(); }
   consensus::LinkQuality get_link_quality(NodeId peer_id) const override {
     return network_.get_link_quality(peer_id);
   }
-  consensus::DiskReport get_disk_report() const override {
-    return {oldest_lsn_, usable_disk_size_, credit_lsn_};
-  }
-  consensus::CpuLoad get_cpu_load() const override { return cpu_monitor_.get_load(); }
-  uint32_t get_cpu_limit_millicores() const override { return read_cpu_limit_millicores(); }
-  bool has_cold_caches() const override { return options_.has_cold_caches(); }
-  consensus::ReplayProgress get_replay_progress() const override {
-    return listener_.get_replay_progress();
-  }
-  void begin_term(Term term) override { wal_.begin_term(term); }
-  bool prepare_transfer() override { return options_.prepare_transfer(); }
-  void end_term() override { wal_.end_term(); }
   void publish_commit_lsn(Lsn commit_lsn) override { commit_watermark_.advance_to(commit_lsn); }
 
-  void append_membership(Term term, std::string_view payload) override {
-    const wal::AppendResult result = wal_.append(wal::RecordType::kMembership, payload, term);
-    WALSHIFT_CHECK(result.status == wal::AppendStatus::kAppended);
-  }
-
-  void append_cluster_version(Term term, FormatVersion version) override {
-    const wal::AppendResult result = wal_.append_cluster_version(version, term);
-    WALSHIFT_CHECK(result.status == wal::AppendStatus::kAppended);
-    log_info("raised the cluster version to {}, which every member supports", version);
-  }
-
   void truncate_log(Lsn end_lsn) override {
-    log_info("truncating uncommitted WAL from {} to {}", format_lsn(end_lsn),
-             format_lsn(wal_.get_insert_position().lsn));
-    write_or_abort([&] { wal_.truncate(end_lsn); });
+    LocalEnvironment::truncate_log(end_lsn);
     handled_flush_lsn_ = kInvalidLsn;
     timer_task_->unpark();  // Its flush alarm refers to the removed tail.
   }
 
-  void save_state(const consensus::DurableState& state) override {
-    const TimePoint start_time = get_monotonic_time();
-    write_or_abort([&] { save_vote_file(options_.directory, state); });
-    unreported_sync_duration_ = get_monotonic_time() - start_time;
-  }
-
-  // Consensus cannot continue from the middle of an event. With copy-on-write, even an overwrite
-  // needs space; waiting for it looks to the peers like a hung disk.
-  void write_or_abort(const std::function<void()>& write) const {
-    for (FailureLog failure_log;; std::this_thread::sleep_for(kDiskFullRetryInterval)) {
-      try {
-        return write();
-      } catch (const Error& error) {
-        if (error.get_state() != sql_state::kDiskFull) {
-          log_fatal("cannot persist replication state: {}", error.what());
-        }
-        if (is_stopping_) {
-          // To the next start this equals a crash before the write.
-          log_warning("exiting without persisting replication state: {}", error.what());
-          std::_Exit(EXIT_FAILURE);
-        }
-        failure_log.report_failure("persisting replication state", error);
-      }
-    }
-  }
-
   void send_message(NodeId recipient_id, consensus::Message message) override {
-    const FormatVersion version = network_.get_peer_version(recipient_id);
-    if (version < consensus::get_message_version(message)) {
-      return;
-    }
-    frame_buffer_.assign(1, static_cast<char>(ControlTag::kConsensus));
-    consensus::encode_message(message, version, frame_buffer_);
-    network_.send_frame(recipient_id, frame_buffer_);
+    messenger_.send_consensus_message(recipient_id, message);
   }
 
   void publish_lease_expiry(TimePoint lease_expiry) override {
@@ -254,91 +159,30 @@ class Replicator::Implementation final : private consensus::Environment {
       } catch (const Error& error) {
         failure_log.report_failure("connecting to this member's own address", error);
       }
-      address_problem_ = describe_address_mismatch(member, configured_address_);
+      problem_detector_.set_address_problem(describe_address_mismatch(member, configured_address_));
       publish_problems();
       runtime::sleep_for(options_.election_timeout);
     }
-    address_problem_.reset();
+    problem_detector_.set_address_problem(std::nullopt);
     is_own_address_verified_ = true;
     update_contacts();
   }
 
-  void run_acceptor() {
-    while (true) {
-      try {
-        auto socket = std::make_shared<runtime::Socket>(socket_listener_.accept(loop_));
-        if (handshake_count_ < kMaxHandshakeCount ||
-            handshakes_.interrupt_oldest(socket->get_peer_address().host)) {
-          ++handshake_count_;
-          loop_.spawn([this, socket] { serve_connection(std::move(*socket)); });
-        }
-        runtime::Task::get_current().yield();
-      } catch (const Error& error) {
-        accept_failure_log_.report_failure("accepting a peer connection", error);
-        runtime::sleep_for(options_.heartbeat_interval);
-      }
-    }
-  }
-
-  void serve_connection(runtime::Socket socket) {
-    const std::string host = socket.get_peer_address().host;
-    std::optional<Channel> channel;
-    try {
-      runtime::HandshakeQueue::Entry handshake(handshakes_, host);
-      channel = Channel::accept(std::move(socket), options_, incarnation_);
-      handshake.end_handshake();
-      --handshake_count_;
-      if (channel->get_purpose() != ChannelPurpose::kIdentity) {
-        address_verifier_.verify_process(channel->get_peer_id(), channel->get_peer_incarnation());
-      }
-      switch (channel->get_purpose()) {
-        case ChannelPurpose::kIdentity:
-          return;
-        case ChannelPurpose::kControl:
-          return network_.serve_channel(std::move(*channel));
-        case ChannelPurpose::kWalStream:
-          return send_wal_stream(*channel, wal_, commit_watermark_, stream_pacer_,
-                                 options_.election_timeout, sent_streams_[channel->get_peer_id()]);
-        case ChannelPurpose::kKeyRange:
-          return listener_.send_key_range(*channel);
-        case ChannelPurpose::kSeedFiles:
-          return send_seed_files(*channel, initial_options_, listener_);
-        case ChannelPurpose::kSeed:
-          return serve_seed(*channel);
-      }
-    } catch (const Error& error) {
-      handshake_count_ -= channel ? 0 : 1;
-      accept_failure_log_.report_failure(fmt::format("peer connection from {}", host), error);
-    }
-  }
-
-  // Recipients cannot tell that another has no usable row store, so only one at a time may discard
-  // its own. It keeps that permit while it reopens and between its attempts.
-  void serve_seed(Channel& channel) {
-    runtime::pause_at_injection_point("seed_before_sending");
-    check_caught_up();
-    const NodeId recipient_id = channel.get_peer_id();
-    if (discard_permit_.seed_count == 0 && get_monotonic_time() >= discard_permit_.expiry) {
-      discard_permit_.node_id = recipient_id;
-    }
-    const bool has_permit = discard_permit_.node_id == recipient_id;
-    discard_permit_.seed_count += has_permit ? 1 : 0;
-    const absl::Cleanup end_seed = [&] {
-      if (has_permit) {
-        --discard_permit_.seed_count;
-        discard_permit_.expiry = make_deadline(kDiscardPermitDuration);
-      }
-    };
-    send_seed(make_source_transport(channel, has_permit), recipient_id, options_, wal_,
-              commit_watermark_, listener_, consensus_.is_primary() ? &seed_state_ : nullptr);
-  }
-
-  // A primary has every commit, and its own first one may need the node that asks for the seed.
-  void check_caught_up() const {
-    if (!consensus_.is_primary() &&
-        (catch_up_lsn_ == kInvalidLsn || commit_watermark_.get_lsn() < catch_up_lsn_)) {
-      throw Error(sql_state::kCannotConnectNow,
-                  "cannot send a seed before this node has caught up");
+  void serve_channel(Channel& channel) {
+    switch (channel.get_purpose()) {
+      case ChannelPurpose::kIdentity:
+        return;
+      case ChannelPurpose::kControl:
+        return network_.serve_channel(std::move(channel));
+      case ChannelPurpose::kWalStream:
+        return send_wal_stream(channel, wal_, commit_watermark_, stream_pacer_,
+                               options_.election_timeout, sent_streams_[channel.get_peer_id()]);
+      case ChannelPurpose::kKeyRange:
+        return listener_.send_key_range(channel);
+      case ChannelPurpose::kSeedFiles:
+        return send_seed_files(channel, initial_options_, listener_);
+      case ChannelPurpose::kSeed:
+        return seed_server_.serve_seed(channel);
     }
   }
 
@@ -347,48 +191,19 @@ class Replicator::Implementation final : private consensus::Environment {
     peer_incarnations_[peer_id] = channel.get_peer_incarnation();
     consensus_.set_peer_version(peer_id, channel.get_version());
     if (is_connected) {
-      network_.send_frame(peer_id,
-                          static_cast<char>(ControlTag::kClientAddress) + options_.client_address);
+      messenger_.send_client_address(peer_id);
     }
     consensus_.handle_connection_change(peer_id, is_connected, get_monotonic_time());
     publish_changes();
   }
 
   void handle_control_frame(NodeId peer_id, std::string_view frame) {
-    if (static_cast<ControlTag>(frame.front()) == ControlTag::kApplication) {
-      if (!consensus_.get_membership().has_removed(peer_id)) {
-        listener_.on_message_received(peer_id, frame.substr(1));
-      }
+    const std::optional<consensus::Message> message = messenger_.receive_frame(peer_id, frame);
+    if (!message) {
       return;
-    }
-    if (static_cast<ControlTag>(frame.front()) == ControlTag::kHotSet) {
-      if (!consensus_.get_membership().has_removed(peer_id)) {
-        listener_.on_hot_set_message_received(peer_id, frame.substr(1));
-      }
-      return;
-    }
-    if (static_cast<ControlTag>(frame.front()) == ControlTag::kClientAddress) {
-      const LockGuard lock(mutex_);
-      client_addresses_[peer_id] = frame.substr(1);
-      return;
-    }
-    if (static_cast<ControlTag>(frame.front()) == ControlTag::kArchiveReport) {
-      const auto report = codec::decode<ArchiveReport>(frame.substr(1), "an archive report",
-                                                       sql_state::kProtocolViolation);
-      const LockGuard lock(mutex_);
-      archive_reports_[peer_id] = report;
-      return;
-    }
-    if (static_cast<ControlTag>(frame.front()) == ControlTag::kLowLagRequest) {
-      stream_pacer_.record_low_lag_request(peer_id, get_monotonic_time());
-      return request_low_lag();
-    }
-    if (static_cast<ControlTag>(frame.front()) != ControlTag::kConsensus) {
-      throw Error(sql_state::kProtocolViolation, "control frame has unknown tag {}",
-                  static_cast<uint8_t>(frame.front()));
     }
     const TimePoint now = get_monotonic_time();
-    consensus_.handle_message(peer_id, consensus::decode_message(frame.substr(1)), now);
+    consensus_.handle_message(peer_id, *message, now);
     if (consensus_.is_primary() && consensus_.get_membership().find_member(peer_id) != nullptr) {
       const auto& report = consensus_.get_member_state(peer_id).progress.acknowledgment;
       stream_pacer_.record_acknowledgment(
@@ -396,29 +211,6 @@ class Replicator::Implementation final : private consensus::Environment {
           report.is_voter && consensus_.get_topology().is_counted_receiver(peer_id), now);
     }
     publish_changes();
-  }
-
-  // Thread-safe.
-  void request_low_lag() {
-    const TimePoint now = get_monotonic_time();
-    if (now < next_low_lag_request_time_.load()) {
-      return;
-    }
-    next_low_lag_request_time_ = now + StreamPacer::kLowLagDuration / 4;
-    loop_.post([this] {
-      if (network_.get_peer_version(get_status_on_loop().upstream_id) >= kFormatVersion4) {
-        network_.send_frame(get_status_on_loop().upstream_id,
-                            std::string(1, static_cast<char>(ControlTag::kLowLagRequest)));
-      }
-    });
-  }
-
-  void send_application_message(NodeId recipient_id, const std::string& payload) {
-    if (recipient_id == options_.node_id) {
-      listener_.on_message_received(recipient_id, payload);
-    } else {
-      network_.send_frame(recipient_id, static_cast<char>(ControlTag::kApplication) + payload);
-    }
   }
 
   // Runs `function` in a coroutine of the loop, and blocks the calling task until it ends.
@@ -581,42 +373,9 @@ class Replicator::Implementation final : private consensus::Environment {
   }
 
   void publish_problems() {
-    std::vector<Problem> problems;
-    if (address_problem_) {
-      problems.push_back(*address_problem_);
-    }
-    if (const auto& conflict = consensus_.get_conflict()) {
-      problems.push_back(describe_problem(*conflict));
-    }
-    // A wait ends by itself within two election timeouts if there is a primary.
-    if (const auto wait = consensus_.find_disk_wait(); !wait) {
-      disk_wait_deadline_ = kNoDeadline;
-    } else if (get_monotonic_time() < disk_wait_deadline_) {
-      disk_wait_deadline_ =
-          std::min(disk_wait_deadline_, make_deadline(2 * options_.election_timeout));
-    } else {
-      problems.push_back(describe_problem(*wait));
-    }
     const std::optional<std::string> stall_cause = receiver_.find_stall_cause();
-    if (stall_cause) {
-      problems.push_back(describe_stalled_stream(*stall_cause));
-    }
-    if (const NodeId id = consensus_.get_forwarder_id(); id != kNoNode) {
-      problems.push_back(describe_unreachable_primary(
-          get_member(options_, consensus_.get_primary_id()).name, get_member(options_, id).name));
-    }
-    // A primary does not step down while standbys that cannot vote yet are in contact with it.
-    const TimePoint now = get_monotonic_time();
-    quorum_deadline_ = consensus_.is_primary() && now >= lease_expiry_.load()
-                           ? std::min(quorum_deadline_, now + 4 * options_.election_timeout)
-                           : kNoDeadline;
-    // A forced or restored primary has no quorum until a standby has copied its data.
-    const bool lacks_quorum =
-        now >= quorum_deadline_ &&
-        wal_.get_term_at(commit_watermark_.get_lsn()) == get_status_on_loop().leadership.term;
-    if (lacks_quorum) {
-      problems.push_back(describe_missing_quorum());
-    }
+    auto [problems, lacks_quorum] =
+        problem_detector_.detect_problems(stall_cause, lease_expiry_, commit_watermark_.get_lsn());
     if (problems != get_status_on_loop().problems) {
       const LockGuard lock(mutex_);
       status_.is_stream_stalled = stall_cause.has_value();
@@ -671,19 +430,10 @@ class Replicator::Implementation final : private consensus::Environment {
                            std::min(commit_lsn - needed_lsn, peer_wal_keep_size_.load()));
   }
 
-  Options options_;          // Only the loop may use `members`, which it keeps current.
   Options initial_options_;  // For other threads.
-  struct {
-    NodeId node_id = kNoNode;
-    int seed_count = 0;  // That are being sent to that node.
-    TimePoint expiry;
-  } discard_permit_;
   const Incarnation incarnation_ = generate_random_number() | 1;
-  wal::Wal& wal_;
-  Listener& listener_;
   const std::string configured_address_ = get_member(options_, options_.node_id).peer_address;
   CommitFile commit_file_;
-  std::atomic<bool> is_stopping_ = false;
   std::atomic<uint64_t> peer_wal_keep_size_ = options_.max_peer_wal_keep_size;
 
   // Published to other threads.
@@ -692,16 +442,10 @@ class Replicator::Implementation final : private consensus::Environment {
   std::atomic<bool> was_disk_outdated_ = false;
   std::atomic<bool> is_reseeding_ = false;
   std::atomic<bool> is_non_voter_ = false;
-  std::atomic<Lsn> oldest_lsn_ = kMaxLsn;
-  std::atomic<uint64_t> usable_disk_size_ = UINT64_MAX;
-  std::atomic<Lsn> credit_lsn_ = kMaxLsn;
   std::atomic<TimePoint> lease_expiry_ = consensus::kNever;
-  std::atomic<TimePoint> next_low_lag_request_time_ = consensus::kNever;
   Mutex mutex_;
   runtime::WaitQueue status_changed_ GUARDED_BY(mutex_);
   Status status_ GUARDED_BY(mutex_);
-  std::map<NodeId, std::string> client_addresses_ GUARDED_BY(mutex_);
-  std::map<NodeId, ArchiveReport> archive_reports_ GUARDED_BY(mutex_);
   bool is_stopped_ GUARDED_BY(mutex_) = false;
   bool lacks_quorum_ GUARDED_BY(mutex_) = false;
 
@@ -709,18 +453,18 @@ class Replicator::Implementation final : private consensus::Environment {
   const std::unique_ptr<wal::RetentionHold> peer_hold_;
   std::map<NodeId, StreamProgress> sent_streams_;
   StreamPacer stream_pacer_;
-  CpuMonitor cpu_monitor_;
   runtime::EventLoop loop_{"replication"};
-  runtime::Listener socket_listener_;
+  AddressVerifier address_verifier_;
+  PeerAcceptor acceptor_;
   WitnessFile witness_file_;
   consensus::Consensus consensus_;
-  AddressVerifier address_verifier_;
   PeerNetwork network_;
   Receiver receiver_;
-  PrimarySeedState seed_state_;
+  Messenger messenger_{loop_, options_, network_, consensus_, stream_pacer_, listener_};
+  SeedServer seed_server_{options_, wal_, commit_watermark_, listener_, consensus_};
+  ProblemDetector problem_detector_{options_, wal_, consensus_};
   std::shared_ptr<runtime::Task> timer_task_;
   TimePoint timer_deadline_ = consensus::kNever;  // When timer_task_ wakes by itself.
-  std::optional<Duration> unreported_sync_duration_;
   Lsn handled_flush_lsn_ = kInvalidLsn;
   NodeId upstream_id_ = kNoNode;
   std::string_view stall_cause_;
@@ -728,14 +472,7 @@ class Replicator::Implementation final : private consensus::Environment {
   bool is_recovering_ = false;
   bool is_removed_ = false;
   bool is_own_address_verified_ = false;
-  std::optional<Problem> address_problem_;
-  TimePoint disk_wait_deadline_ = kNoDeadline;  // When the current DiskWait becomes a problem.
-  TimePoint quorum_deadline_ = kNoDeadline;     // The same for a primary's expired lease.
   std::map<NodeId, Incarnation> peer_incarnations_;
-  size_t handshake_count_ = 0;
-  runtime::HandshakeQueue handshakes_;
-  FailureLog accept_failure_log_;
-  std::string frame_buffer_;
 };
 
 Replicator::Replicator(Options options, wal::Wal& wal, Listener& listener)
@@ -806,9 +543,7 @@ void Replicator::continue_transfer() {
 }
 
 void Replicator::set_disk_report(const consensus::DiskReport& report) {
-  implementation_->oldest_lsn_ = report.oldest_lsn;
-  implementation_->usable_disk_size_ = report.usable_size;
-  implementation_->credit_lsn_ = report.credit_lsn;
+  implementation_->set_disk_report(report);
 }
 
 void Replicator::set_peer_wal_keep_size(uint64_t size) {
@@ -820,23 +555,14 @@ void Replicator::set_peer_wal_keep_size(uint64_t size) {
 uint64_t Replicator::get_peer_wal_keep_size() const { return implementation_->peer_wal_keep_size_; }
 
 void Replicator::announce_archive(ArchiveReport report) {
-  Implementation& state = *implementation_;
-  state.loop_.post([&state, frame = static_cast<char>(ControlTag::kArchiveReport) +
-                                    codec::encode(report, kFormatVersion4)] {
-    for (const PeerStatus& peer : state.get_status_on_loop().peers) {
-      if (state.network_.get_peer_version(peer.id) >= kFormatVersion4) {
-        state.network_.send_frame(peer.id, frame);
-      }
-    }
-  });
+  implementation_->messenger_.announce_archive(report);
 }
 
 Status Replicator::get_status() const {
   const LockGuard lock(implementation_->mutex_);
   Status status = implementation_->status_;
   for (PeerStatus& peer : status.peers) {
-    peer.client_address = implementation_->client_addresses_[peer.id];
-    peer.archive = implementation_->archive_reports_[peer.id];
+    implementation_->messenger_.copy_announcements(peer);
   }
   return status;
 }
@@ -921,20 +647,13 @@ void Replicator::alter_member(std::string name, consensus::MemberChange change) 
 bool Replicator::is_non_voter() const { return implementation_->is_non_voter_; }
 
 void Replicator::send_hot_set_message(NodeId peer_id, const std::string& payload) {
-  Implementation& state = *implementation_;
-  state.loop_.post([&state, peer_id, frame = static_cast<char>(ControlTag::kHotSet) + payload] {
-    state.network_.send_frame(peer_id, frame);
-  });
+  implementation_->messenger_.send_hot_set_message(peer_id, payload);
 }
 
-void Replicator::request_low_lag() { implementation_->request_low_lag(); }
+void Replicator::request_low_lag() { implementation_->messenger_.request_low_lag(); }
 
 void Replicator::send_to_primary(std::string payload) {
-  request_low_lag();  // The reply arrives in the WAL.
-  implementation_->loop_.post([this, payload = std::move(payload)] {
-    implementation_->send_application_message(implementation_->consensus_.get_primary_id(),
-                                              payload);
-  });
+  implementation_->messenger_.send_to_primary(std::move(payload));
 }
 
 }  // namespace walshift::replication
