@@ -138,6 +138,9 @@ void Catalog::update_lookup_maps(Oid oid, bool is_present) {
     return;
   }
   update_relation(table->schema_oid, *table, {table});
+  if (table->partition_key || table->partition_bound) {
+    update_partition_maps(share_table(oid), is_present);
+  }
   update_entry(relations_by_storage_id_, table->storage_id, {table});
   for (const Index* index : table->list_indexes()) {
     update_relation(table->schema_oid, *index, {table, index});

@@ -14,6 +14,8 @@
 namespace walshift::catalog {
 
 class Catalog;
+class PartitionTree;
+class PartitionTreeCache;
 using CatalogPtr = std::shared_ptr<const Catalog>;
 
 // A table (`table`), an index (`table` and `index`), a sequence (`sequence`) or nothing. The three
@@ -31,7 +33,7 @@ struct Relation {
     if (sequence != nullptr) {
       return RelationKind::kSequence;
     }
-    return index != nullptr ? RelationKind::kIndex : table->get_kind();
+    return index != nullptr ? table->get_index_kind() : table->get_kind();
   }
 };
 
@@ -129,6 +131,20 @@ class Catalog final : public types::EnumResolver {
   // Like find_table, for a result that outlives the catalog.
   TablePtr share_table(Oid oid) const;
 
+  // Returns the direct partitions of a table, in the order of their OIDs.
+  std::vector<TablePtr> list_partitions(Oid table_oid) const;
+  // Returns `table_oid` and its partitions of all levels, each after its partitioned table.
+  std::vector<TablePtr> list_tree_tables(Oid table_oid) const;
+  // Returns the table of which `table` is a partition.
+  const Table* find_partitioned_table(const Table& table) const {
+    return table.partition_bound ? find_table(table.partition_bound->table_oid) : nullptr;
+  }
+  // Returns `table`, followed by the tables of which it is a partition, up to the root.
+  std::vector<const Table*> list_lineage(const Table& table) const;
+  // `table_oid` is partitioned. The result is cached until a partition or partitioned table
+  // changes.
+  std::shared_ptr<const PartitionTree> share_partition_tree(Oid table_oid) const;
+
   // Returns the storage ids of this catalog that `successor`, the result of `changes`, no longer
   // has.
   std::vector<StorageId> list_dropped_storage_ids(std::span<const Change> changes,
@@ -168,6 +184,7 @@ class Catalog final : public types::EnumResolver {
   void update_routines(const Change& change);
   // Adds or removes the lookup entries of the table or sequence `oid`, if there is one.
   void update_lookup_maps(Oid oid, bool is_present);
+  void update_partition_maps(const TablePtr& table, bool is_present);
 
   uint64_t version_ = 0;
   uint64_t instance_id_ = 0;
@@ -189,6 +206,8 @@ class Catalog final : public types::EnumResolver {
   PersistentMap<RelationName, Relation> relations_by_name_;
   PersistentMap<StorageId, Relation> relations_by_storage_id_;
   PersistentMap<Oid, Relation> relations_by_constraint_oid_;
+  PersistentMap<Oid, PersistentMap<Oid, TablePtr>> partitions_by_table_oid_;
+  std::shared_ptr<PartitionTreeCache> partition_trees_;  // Null without partitioned tables.
 };
 
 enum class RowOperation { kUpdate, kDelete };

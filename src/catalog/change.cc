@@ -48,6 +48,8 @@ static bool is_one_of(auto enumerator, std::string_view codes) {
 
 static bool is_defined(TriggerState state, FormatVersion) { return is_one_of(state, "ODRA"); }
 static bool is_defined(ParameterMode mode, FormatVersion) { return is_one_of(mode, "iobvt"); }
+static bool is_defined(PartitionStrategy value, FormatVersion) { return is_one_of(value, "rlh"); }
+static bool is_defined(BoundKind kind, FormatVersion) { return kind <= BoundKind::kMaximum; }
 static bool is_defined(Language language, FormatVersion) { return is_one_of(language, "sp"); }
 static bool is_defined(RoutineVolatility value, FormatVersion) { return is_one_of(value, "isv"); }
 static bool is_defined(ParallelSafety value, FormatVersion) { return is_one_of(value, "sru"); }
@@ -69,12 +71,12 @@ static auto get_fields(Column& object) {
 }
 
 static auto get_fields(Index& object) {
-  return std::tie(object.oid, object.name, object.storage_id, object.columns, object.is_unique,
-                  object.constraint_oid, object.elements, object.predicate,
-                  object.expression_columns, object.included_columns, object.are_nulls_distinct,
-                  object.is_valid, codec::kSinceVersion2, object.replaced_oid,
-                  codec::kSinceVersion3, object.has_verified_keys, codec::kSinceVersion4,
-                  object.build_state, object.log_storage_id, object.rebuilt_oid);
+  return std::tie(
+      object.oid, object.name, object.storage_id, object.columns, object.is_unique,
+      object.constraint_oid, object.elements, object.predicate, object.expression_columns,
+      object.included_columns, object.are_nulls_distinct, object.is_valid, codec::kSinceVersion2,
+      object.replaced_oid, codec::kSinceVersion3, object.has_verified_keys, codec::kSinceVersion4,
+      object.build_state, object.log_storage_id, object.rebuilt_oid, object.inherited_oid);
 }
 
 static auto get_fields(IndexElement& object) {
@@ -98,14 +100,16 @@ static auto get_fields(ObjectComments& object) { return std::tie(object.oid, obj
 
 static auto get_fields(CheckConstraint& object) {
   return std::tie(object.oid, object.name, object.expression, object.columns, object.is_validated,
-                  codec::kSinceVersion2, object.replaced_oid);
+                  codec::kSinceVersion2, object.replaced_oid, codec::kSinceVersion4,
+                  object.inherited_oid);
 }
 
 static auto get_fields(ForeignKey& object) {
   return std::tie(object.oid, object.name, object.columns, object.parent_oid,
                   object.parent_index_oid, object.parent_columns, object.is_match_full,
                   object.update_action, object.delete_action, object.delete_set_columns,
-                  object.is_deferrable, object.is_initially_deferred, object.is_validated);
+                  object.is_deferrable, object.is_initially_deferred, object.is_validated,
+                  codec::kSinceVersion4, object.inherited_oid);
 }
 
 static auto get_fields(ViewSource& object) {
@@ -117,11 +121,22 @@ static auto get_fields(ViewSource& object) {
 static auto get_fields(Trigger& object) {
   return std::tie(object.oid, object.name, object.routine_oid, object.type, object.columns,
                   object.condition, object.arguments, object.state, object.constraint_oid,
-                  object.is_deferrable, object.is_initially_deferred);
+                  object.is_deferrable, object.is_initially_deferred, object.inherited_oid);
 }
 
 static auto get_fields(CompositeType& object) {
   return std::tie(object.oid, object.schema_oid, object.name, object.columns);
+}
+
+static auto get_fields(PartitionKey& object) {
+  return std::tie(object.strategy, object.definition);
+}
+
+static auto get_fields(BoundValue& object) { return std::tie(object.kind, object.encoded_value); }
+
+static auto get_fields(PartitionBound& object) {
+  return std::tie(object.table_oid, object.values, object.upper_values, object.modulus,
+                  object.remainder, object.revision);
 }
 
 static auto get_fields(Table& object) {
@@ -129,7 +144,8 @@ static auto get_fields(Table& object) {
                   object.primary_key, object.indexes, object.checks, object.replica_identity,
                   object.replica_identity_index_oid, object.missing_values, object.foreign_keys,
                   object.child_oids, object.view_query, object.view_sources, codec::kSinceVersion4,
-                  object.triggers);
+                  object.triggers, object.partition_key, object.partition_bound,
+                  object.detached_from_oid);
 }
 
 static auto get_fields(Sequence& object) {

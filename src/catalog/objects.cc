@@ -143,13 +143,22 @@ bool Publication::includes_table(const Table& table) const {
   return includes_schema(table.schema_oid) || find_table(table.oid) != nullptr;
 }
 
+RelationKind get_command_kind(RelationKind kind) {
+  if (kind == RelationKind::kPartitionedTable) {
+    return RelationKind::kTable;
+  }
+  return kind == RelationKind::kPartitionedIndex ? RelationKind::kIndex : kind;
+}
+
 std::string_view get_kind_name(RelationKind kind) {
   switch (kind) {
     case RelationKind::kTable:
+    case RelationKind::kPartitionedTable:
       return "table";
     case RelationKind::kView:
       return "view";
     case RelationKind::kIndex:
+    case RelationKind::kPartitionedIndex:
       return "index";
     case RelationKind::kSequence:
       return "sequence";

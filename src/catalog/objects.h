@@ -102,8 +102,9 @@ struct Index {
   Oid replaced_oid = kInvalidOid;
   bool has_verified_keys = false;  // If false, release 0.1.0 can have computed some of its keys.
   BuildState build_state = BuildState::kNone;
-  StorageId log_storage_id = 0;   // Of the change log, or 0 with BuildState::kNone.
-  Oid rebuilt_oid = kInvalidOid;  // For REINDEX CONCURRENTLY: the index that gets this storage.
+  StorageId log_storage_id = 0;     // Of the change log, or 0 with BuildState::kNone.
+  Oid rebuilt_oid = kInvalidOid;    // For REINDEX CONCURRENTLY: the index that gets this storage.
+  Oid inherited_oid = kInvalidOid;  // In a partition: the partitioned table's index.
 
   bool is_primary_key() const { return storage_id == 0; }
   bool is_loading() const { return build_state == BuildState::kLoading; }
@@ -128,8 +129,9 @@ struct CheckConstraint {
   std::string name;
   std::string expression;
   std::vector<AttributeNumber> columns;  // Those that `expression` references.
-  bool is_validated = true;        // False if it is NOT VALID, so that older rows can violate it.
-  Oid replaced_oid = kInvalidOid;  // As in Index.
+  bool is_validated = true;         // False if it is NOT VALID, so that older rows can violate it.
+  Oid replaced_oid = kInvalidOid;   // As in Index.
+  Oid inherited_oid = kInvalidOid;  // As in Index.
 };
 
 // The values of pg_constraint.confupdtype and confdeltype.
@@ -154,7 +156,8 @@ struct ForeignKey {
   std::vector<AttributeNumber> delete_set_columns;  // Those that ON DELETE sets. Empty for all.
   bool is_deferrable = false;
   bool is_initially_deferred = false;
-  bool is_validated = true;  // As in CheckConstraint.
+  bool is_validated = true;         // As in CheckConstraint.
+  Oid inherited_oid = kInvalidOid;  // As in Index.
 };
 
 // What one relation, type or function name in a view's query meant when the view was defined.
@@ -195,12 +198,55 @@ struct Trigger {
   Oid constraint_oid = kInvalidOid;  // Set for a constraint trigger.
   bool is_deferrable = false;
   bool is_initially_deferred = false;
+  Oid inherited_oid = kInvalidOid;  // As in Index.
 
   bool has_type(uint32_t mask) const { return (type & mask) != 0; }
 };
 
+// The values of pg_partitioned_table.partstrat.
+enum class PartitionStrategy : char { kRange = 'r', kList = 'l', kHash = 'h' };
+
+struct PartitionKey {
+  PartitionStrategy strategy = PartitionStrategy::kRange;
+  // Its columns and expressions. The storage id only identifies it to an IndexEvaluator.
+  Index definition;
+};
+
+enum class BoundKind : uint8_t { kValue, kMinimum, kMaximum };
+
+struct BoundValue {
+  BoundKind kind = BoundKind::kValue;
+  std::string encoded_value;  // A row of one field, which has the type of its key column.
+
+  types::Value decode_value() const { return types::decode_field(encoded_value, 1); }
+};
+
+// Makes a table a partition. A partition has the columns of its partitioned table, in any order.
+struct PartitionBound {
+  Oid table_oid = kInvalidOid;           // The partitioned table.
+  std::vector<BoundValue> values;        // Of IN or FROM.
+  std::vector<BoundValue> upper_values;  // Of TO.
+  uint32_t modulus = 0;
+  uint32_t remainder = 0;
+  // Changes whenever the partition accepts fewer rows than before, so that a REPEATABLE READ writer
+  // with an older snapshot fails.
+  uint32_t revision = 0;
+
+  bool is_default() const { return values.empty() && modulus == 0; }
+};
+
 // The values of pg_class.relkind.
-enum class RelationKind : char { kTable = 'r', kView = 'v', kIndex = 'i', kSequence = 'S' };
+enum class RelationKind : char {
+  kTable = 'r',
+  kPartitionedTable = 'p',
+  kView = 'v',
+  kIndex = 'i',
+  kPartitionedIndex = 'I',
+  kSequence = 'S'
+};
+
+// Returns the kind by which SQL commands refer to `kind`: kTable also for a partitioned table.
+RelationKind get_command_kind(RelationKind kind);
 
 // Returns the word of error messages, such as "table".
 std::string_view get_kind_name(RelationKind kind);
@@ -208,7 +254,7 @@ std::string_view get_kind_name(RelationKind kind);
 // The values of pg_class.relreplident.
 enum class ReplicaIdentity : char { kDefault = 'd', kNothing = 'n', kFull = 'f', kIndex = 'i' };
 
-// A table, or a view, whose storage stays empty.
+// A table. The storage of a view, and that of a partitioned table and its indexes, stays empty.
 struct Table {
   Oid oid = kInvalidOid;
   Oid schema_oid = kInvalidOid;
@@ -231,9 +277,21 @@ struct Table {
 
   std::vector<Trigger> triggers;  // In the order of their names, in which they fire.
 
+  std::optional<PartitionKey> partition_key;
+  std::optional<PartitionBound> partition_bound;
+  Oid detached_from_oid = kInvalidOid;  // The root of the tree from which it was last detached.
+
   RelationKind get_kind() const {
+    if (partition_key) {
+      return RelationKind::kPartitionedTable;
+    }
     return view_query.empty() ? RelationKind::kTable : RelationKind::kView;
   }
+  RelationKind get_index_kind() const {
+    return partition_key ? RelationKind::kPartitionedIndex : RelationKind::kIndex;
+  }
+  bool is_partitioned() const { return get_kind() == RelationKind::kPartitionedTable; }
+  bool has_rows() const { return get_kind() == RelationKind::kTable; }
   bool is_view() const { return get_kind() == RelationKind::kView; }
 
   // Replaces `values` with one value per element of `columns`. Dropped columns are NULL, and the

@@ -153,7 +153,7 @@ catalog::Relation Context::open_relation(const QualifiedName& name,
     if (!relation) {
       break;
     }
-    if (kind && relation.get_kind() != kind) {
+    if (kind && get_command_kind(relation.get_kind()) != kind) {
       throw Error(sql_state::kWrongObjectType, "\"{}\" is not {} {}", name.name,
                   kind == RelationKind::kIndex ? "an" : "a", get_kind_name(*kind));
     }
