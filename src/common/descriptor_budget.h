@@ -18,6 +18,9 @@ inline size_t get_max_session_count() { return get_max_client_socket_count() * 7
 // For each of the row store and the temporary store.
 inline size_t get_max_table_file_count() { return get_descriptor_limit() / 8; }
 
+// Second descriptors of the same files, for reads that bypass the page cache.
+inline size_t get_max_direct_table_file_count() { return get_descriptor_limit() / 16; }
+
 inline size_t get_max_spill_file_count() { return get_descriptor_limit() / 8; }
 
 }  // namespace walshift

@@ -12,6 +12,7 @@
 
 #include "common/activity_counters.h"
 #include "common/log.h"
+#include "storage/block_loader.h"
 #include "storage/parity_file.h"
 #include "storage/read_timer.h"
 #include "storage/retrying_file.h"
@@ -21,58 +22,85 @@ namespace {
 
 thread_local bool is_nonblocking = false;
 thread_local bool has_read_failed = false;
+thread_local BlockLoader* block_loader = nullptr;
 
 std::string get_errno_message() { return std::generic_category().message(errno); }
 
 class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
   TableFile(std::string path, int descriptor)
-      : path_(std::move(path)),
-        descriptor_(descriptor),
-        original_size_(::lseek(descriptor, 0, SEEK_END)) {}
-  ~TableFile() override { ::close(descriptor_); }
+      : file_(std::make_shared<TableDescriptor>(std::move(path), descriptor)) {}
 
   rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions&,
                          rocksdb::Slice* result, char* buffer,
                          rocksdb::IODebugContext*) const override {
-    const ReadTimer timer;
     *result = {};
+    if (!is_nonblocking) {
+      return read_blocking(offset, {buffer, size}, *result);
+    }
+    // RocksDB continues after a failed read of a filter, with blocks that the filter might exclude.
+    if (has_read_failed || !try_read_cached(offset, {buffer, size})) {
+      has_read_failed = true;
+      return rocksdb::IOStatus::IOError();
+    }
+    *result = {buffer, size};
+    count_activity(Activity::kBlockReads);
+    return rocksdb::IOStatus::OK();
+  }
+
+ private:
+  ssize_t read_bytes(uint64_t offset, std::span<char> output, int flags) const {
+    const iovec vector{output.data(), output.size()};
+    return ::preadv2(file_->get_number(), &vector, 1, static_cast<off_t>(offset), flags);
+  }
+
+  bool try_read_cached(uint64_t offset, std::span<char> output) const {
+    if (block_loader != nullptr && block_loader->try_copy_block(*file_, offset, output)) {
+      return true;
+    }
+    const ReadTimer timer;
+    const bool is_direct =
+        block_loader != nullptr && file_->should_read_directly(offset, output.size());
+    if (!is_direct && read_bytes(offset, output, RWF_NOWAIT) == std::ssize(output)) {
+      return true;
+    }
+    if (block_loader != nullptr) {
+      block_loader->record_miss(file_, offset, output.size(), is_direct);
+    }
+    return false;
+  }
+
+  rocksdb::IOStatus read_blocking(uint64_t offset, std::span<char> output,
+                                  rocksdb::Slice& result) const {
+    const ReadTimer timer;
+    const std::string& path = file_->get_path();
     size_t total_size = 0;
     bool has_tried_repair = false;
-    while (total_size < size) {
-      const iovec vector{buffer + total_size, size - total_size};
-      const ssize_t read_size =
-          ::preadv2(descriptor_, &vector, 1, static_cast<off_t>(offset + total_size),
-                    is_nonblocking ? RWF_NOWAIT : 0);
+    while (total_size < output.size()) {
+      const ssize_t read_size = read_bytes(offset + total_size, output.subspan(total_size), 0);
       if (read_size > 0) {
         total_size += static_cast<size_t>(read_size);
-      } else if (is_nonblocking) {
-        has_read_failed = true;
-        return rocksdb::IOStatus::IOError(path_, "block is not in the page cache");
       } else if (read_size == 0) {
         // RocksDB's readahead would abort the process after a read that ends within a block.
-        if (offset + total_size < original_size_) {
-          return rocksdb::IOStatus::Corruption("truncated table file", path_);
+        if (offset + total_size < file_->get_original_size()) {
+          return rocksdb::IOStatus::Corruption("truncated table file", path);
         }
         break;
       } else if (errno != EINTR) {
         // A write replaces an unreadable sector. A node whose disk keeps failing stops, so that
         // another one takes over.
         if (std::exchange(has_tried_repair, true)) {
-          log_fatal("cannot read {} at offset {}: {}", path_, offset, get_errno_message());
+          log_fatal("cannot read {} at offset {}: {}", path, offset, get_errno_message());
         }
-        repair_table_file(path_);
+        repair_table_file(path);
       }
     }
-    *result = {buffer, total_size};
+    result = {output.data(), total_size};
     count_activity(Activity::kBlockReads);
     return rocksdb::IOStatus::OK();
   }
 
- private:
-  const std::string path_;
-  const int descriptor_;
-  const uint64_t original_size_;
+  const std::shared_ptr<TableDescriptor> file_;
 };
 
 class NonblockingFileSystem final : public rocksdb::FileSystemWrapper {
@@ -111,7 +139,8 @@ rocksdb::Env* get_nonblocking_environment() {
   return environment;
 }
 
-NonblockingReadScope::NonblockingReadScope() {
+NonblockingReadScope::NonblockingReadScope(BlockLoader* loader) {
+  block_loader = loader;
   is_nonblocking = true;
   has_read_failed = false;
 }

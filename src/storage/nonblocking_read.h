@@ -7,6 +7,8 @@ class Env;
 // Lets an event loop read a block that the kernel has cached, without a handoff to the I/O pool.
 namespace walshift::storage {
 
+class BlockLoader;
+
 // Returns an environment whose table reads obey NonblockingReadScope.
 rocksdb::Env* get_nonblocking_environment();
 
@@ -14,7 +16,8 @@ rocksdb::Env* get_nonblocking_environment();
 // must not wait or yield during that time.
 class NonblockingReadScope {
  public:
-  NonblockingReadScope();
+  // `loader`, unless it is null, supplies its blocks and records the first that is missing.
+  explicit NonblockingReadScope(BlockLoader* loader = nullptr);
   NonblockingReadScope(const NonblockingReadScope&) = delete;
   NonblockingReadScope& operator=(const NonblockingReadScope&) = delete;
   ~NonblockingReadScope();

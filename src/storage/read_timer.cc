@@ -39,11 +39,13 @@ thread_local ThreadState thread_state;
 
 }  // namespace
 
-ReadTimer::ReadTimer() {
-  thread_state.start_time.store(get_monotonic_time(), std::memory_order_relaxed);
-}
+ReadTimer::ReadTimer() { set_start_time(get_monotonic_time()); }
 
-ReadTimer::~ReadTimer() { thread_state.start_time.store(kNoDeadline, std::memory_order_relaxed); }
+ReadTimer::~ReadTimer() { set_start_time(kNoDeadline); }
+
+void ReadTimer::set_start_time(TimePoint start_time) {
+  thread_state.start_time.store(start_time, std::memory_order_relaxed);
+}
 
 TimePoint get_oldest_read_start() {
   const LockGuard lock(get_registry().mutex);

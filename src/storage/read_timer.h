@@ -11,6 +11,9 @@ class ReadTimer {
   ReadTimer(const ReadTimer&) = delete;
   ReadTimer& operator=(const ReadTimer&) = delete;
   ~ReadTimer();
+
+  // For a thread with several active reads. kNoDeadline means that it has none.
+  void set_start_time(TimePoint start_time);
 };
 
 // Returns when the oldest ReadTimer of the process was created, or kNoDeadline if there is none.

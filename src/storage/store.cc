@@ -18,6 +18,7 @@
 #include "runtime/row_admission.h"
 #include "runtime/task.h"
 #include "storage/batch.h"
+#include "storage/block_loader.h"
 #include "storage/block_repair.h"
 #include "storage/compaction_reserver.h"
 #include "storage/file_ingester.h"
@@ -39,8 +40,6 @@
 
 namespace walshift::storage {
 namespace {
-
-constexpr Duration kFastDiskLatency = 100us;
 
 // The empty key sorts before every range of the store's users.
 constexpr std::string_view kAppliedLsnKey = "";
@@ -80,6 +79,22 @@ Lsn read_closed_store_lsn(const Path& directory, bool tolerates_damage) {
   return lsn;
 }
 
+// Repeats the lookup after each block that it has to wait for. Returns false if it needs the I/O
+// pool, as for opening or repairing a file.
+bool try_read_without_blocking(rocksdb::DB& database, rocksdb::ReadOptions options,
+                               std::string_view key, std::string& value, rocksdb::Status& status) {
+  BlockLoader loader;
+  do {
+    options.fill_cache = !loader.is_last_block_direct();
+    const NonblockingReadScope scope(&loader);
+    status = database.Get(options, key, &value);
+    if (!scope.has_failed_read()) {
+      return !status.IsCorruption();
+    }
+  } while (loader.load_missed_block());
+  return false;
+}
+
 }  // namespace
 
 Lsn read_applied_lsn(const Path& directory) {
@@ -91,19 +106,8 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
   rocksdb::ReadOptions options;
   options.snapshot = snapshot;
   rocksdb::Status status;
-  const auto try_read = [&] {
-    const NonblockingReadScope scope;
-    status = database.Get(options, key, &value);
-    return !scope.has_failed_read() && !status.IsCorruption();
-  };
-  // A failed attempt has started the disk read. On a busy node that completes while the other ready
-  // tasks run, which saves two handoffs between threads.
-  const auto try_read_after_yield = [&] {
-    const TimePoint completion_time = make_deadline(kFastDiskLatency);
-    runtime::Task::get_current().yield();
-    return get_monotonic_time() >= completion_time && try_read();
-  };
-  if (!runtime::Task::get_current().is_coroutine() || !(try_read() || try_read_after_yield())) {
+  if (!runtime::Task::get_current().is_coroutine() ||
+      !try_read_without_blocking(database, options, key, value, status)) {
     const runtime::WaitScope scope(runtime::WaitEvent::kRowRead);
     runtime::run_blocking([&] {
       status =

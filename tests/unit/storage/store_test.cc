@@ -1,6 +1,5 @@
 #include "storage/store.h"
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <algorithm>
@@ -15,6 +14,7 @@
 #include "storage/batch.h"
 #include "storage/temporary_store.h"
 #include "tests/unit/common/test_support.h"
+#include "tests/unit/storage/test_support.h"
 
 namespace walshift::storage {
 namespace {
@@ -35,13 +35,7 @@ class StoreTest : public testing::Test {
         StoreOptions{.directory = directory.get_path() / name, .apply_patch = append_suffix});
   }
 
-  void evict_page_cache() {
-    for (const auto& entry : std::filesystem::directory_iterator(directory.get_path() / "store")) {
-      const int descriptor = ::open(entry.path().c_str(), O_RDONLY);
-      ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-      ::close(descriptor);
-    }
-  }
+  void evict_page_cache() { storage::evict_page_cache(directory.get_path() / "store"); }
 
   void write_key(MutationType type, std::string_view key, std::string_view value = "") {
     batch.add_mutation({type, ++lsn, key, value});

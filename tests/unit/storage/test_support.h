@@ -1,9 +1,13 @@
 #pragma once
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <functional>
 #include <thread>
 
 #include "common/clock.h"
+#include "common/file.h"
 
 namespace walshift::storage {
 
@@ -14,6 +18,14 @@ namespace walshift::storage {
     std::this_thread::sleep_for(1ms);
   }
   return condition();
+}
+
+inline void evict_page_cache(const Path& directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const int descriptor = ::open(entry.path().c_str(), O_RDONLY);
+    ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+    ::close(descriptor);
+  }
 }
 
 }  // namespace walshift::storage

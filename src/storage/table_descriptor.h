@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <string>
+
+namespace walshift::storage {
+
+// An open table file, which decides for each point read whether it bypasses the page cache. When
+// the files far exceed the memory, most blocks are evicted before their next use. Caching them
+// would triple the CPU time of their reads, and displace indexes, filters and the upper levels
+// (journal/uncached-reads.md). Thread-safe.
+class TableDescriptor {
+ public:
+  // Takes the ownership of the descriptor `number`.
+  TableDescriptor(std::string path, int number);
+  ~TableDescriptor();
+
+  // No read is direct while all open table files together have at most `size` bytes. The default is
+  // get_machine_memory_size().
+  static void set_direct_read_threshold(uint64_t size);
+
+  const std::string& get_path() const { return path_; }
+  int get_number() const { return number_; }
+  uint64_t get_original_size() const { return original_size_; }
+
+  // Returns true if the block is neither in the page cache nor was recently passed to this method,
+  // and a direct read is possible. Does not wait for the disk.
+  bool should_read_directly(uint64_t offset, size_t size);
+
+  // These are valid once should_read_directly has returned true. The alignment applies to the
+  // offset, the size and the buffer.
+  int get_direct_number() const { return direct_number_; }
+  size_t get_direct_alignment() const { return direct_alignment_; }
+
+ private:
+  void open_for_direct_reads();
+
+  const std::string path_;
+  const int number_;
+  const uint64_t original_size_;
+  std::once_flag direct_open_flag_;
+  int direct_number_ = -1;
+  size_t direct_alignment_ = 0;
+};
+
+}  // namespace walshift::storage
