@@ -23,7 +23,7 @@ constexpr int kCycleSampleCount = 128;
 
 // Below this mean cycle time, the polling thread spins for kSpinTime after a job before it blocks.
 // In a virtual machine, sleeping and waking cost about as much CPU time, and delay the next job.
-constexpr Duration kMaxCycleTimeForSpin = 1ms;
+constexpr Duration kMaxNearCycleTime = 1ms;
 constexpr Duration kSpinTime = 200us;
 
 // Returns the number of ready jobs above which another thread is woken. It grows quadratically,
@@ -49,6 +49,9 @@ class SCOPED_CAPABILITY Scheduler::Guard {
 
   void wake_sleeper(const Sleeper& sleeper) { wakeups_.add_task(sleeper.task); }
 
+  // For the thread that is woken next.
+  void select_free_core(ThreadPlacement& placement) { woken_placement_ = &placement; }
+
   void interrupt_poll() {
     assume_held(scheduler_.mutex_);  // By this Guard.
     scheduler_.poll_state_ = PollState::kInterrupted;
@@ -66,6 +69,9 @@ class SCOPED_CAPABILITY Scheduler::Guard {
  private:
   void unlock() RELEASE(scheduler_.mutex_) {
     scheduler_.mutex_.unlock();
+    if (woken_placement_ != nullptr) {
+      std::exchange(woken_placement_, nullptr)->prepare_wakeup();
+    }
     if (std::exchange(should_interrupt_poll_, false)) {
       scheduler_.poller_.interrupt();
     }
@@ -74,6 +80,7 @@ class SCOPED_CAPABILITY Scheduler::Guard {
 
   Scheduler& scheduler_;
   WakeupList wakeups_;
+  ThreadPlacement* woken_placement_ = nullptr;
   bool should_interrupt_poll_ = false;
 };
 
@@ -168,6 +175,7 @@ void Scheduler::run_thread(bool is_watchdog) {
   if (is_watchdog) {
     is_watchdog_starting_ = false;
   }
+  ThreadPlacement& placement = placements_.emplace_back(thread_counts_);
   Batch batch;
   TimePoint spin_deadline;
   while (!is_stopping_ || get_job_count() > 0 || batch.pending_mask != 0) {
@@ -180,16 +188,16 @@ void Scheduler::run_thread(bool is_watchdog) {
       postpone_batch_deadline(now);
     }
     if (poll_state_ == PollState::kNone && (!has_work || now - last_poll_time_ >= kPollInterval)) {
-      poll_events(guard, now, /*should_block=*/!has_work && !should_spin);
+      poll_events(guard, placement, now, /*should_block=*/!has_work && !should_spin);
       batch.step_start_time.store(last_poll_time_, std::memory_order_relaxed);
     }
     if (get_job_count() > 0 || batch.pending_mask != 0) {
-      run_next_jobs(guard, batch);
-      if (cycle_time_ < kMaxCycleTimeForSpin && max_thread_count_ > 1) {
+      run_next_jobs(guard, batch, placement);
+      if (has_near_clients() && max_thread_count_ > 1) {
         spin_deadline = batch.step_start_time.load(std::memory_order_relaxed) + kSpinTime;
       }
     } else if (poll_state_ != PollState::kNone) {
-      sleep_until_needed(guard);
+      sleep_until_needed(guard, placement);
     } else if (should_spin) {
       // The kernel may have woken the client on this core. Meanwhile the watchdog can poll.
       guard.run_without_mutex(std::this_thread::yield);
@@ -197,8 +205,10 @@ void Scheduler::run_thread(bool is_watchdog) {
   }
 }
 
+bool Scheduler::has_near_clients() const { return cycle_time_ < kMaxNearCycleTime; }
+
 // Only an urgent job interrupts a batch.
-void Scheduler::run_next_jobs(Guard& guard, Batch& batch) {
+void Scheduler::run_next_jobs(Guard& guard, Batch& batch, ThreadPlacement& placement) {
   if (batch.pending_mask == 0 || jobs_.has_urgent_job()) {
     const TimePoint start_time = batch.step_start_time.load(std::memory_order_relaxed);
     const ReadyJob next = jobs_.pop_job(start_time);
@@ -211,6 +221,7 @@ void Scheduler::run_next_jobs(Guard& guard, Batch& batch) {
     if (next.workload_class != WorkloadClass::kTransaction) {
       TimePoint end_time;
       guard.run_without_mutex([&] {
+        placement.leave_shared_core(start_time);
         next.job->run_step(/*is_batched=*/false);
         end_time = get_monotonic_time();
       });
@@ -219,7 +230,12 @@ void Scheduler::run_next_jobs(Guard& guard, Batch& batch) {
     }
     fill_batch(batch, *next.job);
   }
-  guard.run_without_mutex([&] { run_batch(batch); });
+  guard.run_without_mutex([&, should_move = !has_near_clients()] {
+    if (should_move) {
+      placement.leave_shared_core(batch.step_start_time.load(std::memory_order_relaxed));
+    }
+    run_batch(batch);
+  });
   cycle_time_ += (std::exchange(batch.cycle_time_sum, {}) -
                   cycle_time_ * std::exchange(batch.cycle_count, 0)) /
                  kCycleSampleCount;
@@ -308,15 +324,23 @@ void Scheduler::requeue_stalled_jobs(TimePoint now) {
   });
 }
 
-void Scheduler::poll_events(Guard& guard, TimePoint now, bool should_block) {
+void Scheduler::poll_events(Guard& guard, ThreadPlacement& placement, TimePoint now,
+                            bool should_block) {
   const bool is_stall_check_needed = !batches_.empty() && watchdog_ == nullptr;
   poll_deadline_ = std::min({should_block ? kNoDeadline : now,
                              timers_.empty() ? kNoDeadline : timers_.begin()->first,
                              is_stall_check_needed ? next_stall_check_time_ : kNoDeadline});
   poll_state_ = poll_deadline_ > now ? PollState::kBlocked : PollState::kChecking;
+  polling_placement_ = &placement;
   WakeupList wakeups;
-  guard.run_without_mutex(
-      [&, deadline = poll_deadline_] { poller_.collect_events(deadline, wakeups); });
+  guard.run_without_mutex([&, deadline = poll_deadline_] {
+    if (deadline <= now) {
+      return poller_.collect_events(deadline, wakeups);
+    }
+    placement.begin_wait();
+    poller_.collect_events(deadline, wakeups);
+    placement.end_wait();
+  });
   poll_state_ = PollState::kNone;
   last_poll_time_ = get_monotonic_time();
   postpone_batch_deadline(last_poll_time_);
@@ -329,8 +353,8 @@ void Scheduler::poll_events(Guard& guard, TimePoint now, bool should_block) {
   guard.run_without_mutex([&] { wakeups.unpark_tasks(); });
 }
 
-void Scheduler::sleep_until_needed(Guard& guard) {
-  Sleeper sleeper{Task::get_current().shared_from_this()};
+void Scheduler::sleep_until_needed(Guard& guard, ThreadPlacement& placement) {
+  Sleeper sleeper{Task::get_current().shared_from_this(), placement};
   sleepers_.push_back(&sleeper);
   if (watchdog_ == nullptr) {
     watchdog_ = &sleeper;
@@ -339,7 +363,11 @@ void Scheduler::sleep_until_needed(Guard& guard) {
     const uint64_t initial_job_count = started_job_count_;
     const TimePoint deadline =
         watchdog_ == &sleeper ? make_deadline(kWatchdogTimeout) : kNoDeadline;
-    guard.run_without_mutex([&] { sleeper.task->park(deadline); });
+    guard.run_without_mutex([&] {
+      placement.begin_wait();
+      sleeper.task->park(deadline);
+      placement.end_wait();
+    });
     const TimePoint now = get_monotonic_time();
     if (watchdog_ != &sleeper || now < deadline) {
       continue;
@@ -372,8 +400,10 @@ void Scheduler::wake_thread_for_backlog(Guard& guard) {
   if (get_job_count() <= max_backlog) {
     return;
   }
+  ThreadPlacement* woken_placement = nullptr;
   if (is_poll_blocked) {
     guard.interrupt_poll();
+    woken_placement = polling_placement_;
   } else if (can_add_thread() && sleepers_.empty()) {
     start_thread(/*is_watchdog=*/false);
   } else if (can_add_thread()) {
@@ -382,6 +412,10 @@ void Scheduler::wake_thread_for_backlog(Guard& guard) {
     sleeper.is_woken = true;
     watchdog_ = watchdog_ == &sleeper ? nullptr : watchdog_;
     guard.wake_sleeper(sleeper);
+    woken_placement = &sleeper.placement;
+  }
+  if (woken_placement != nullptr && awake_count > 0 && !has_near_clients()) {
+    guard.select_free_core(*woken_placement);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <span>
 #include <string>
@@ -11,6 +12,7 @@
 #include "common/prefetch_list.h"
 #include "runtime/job_queue.h"
 #include "runtime/poller.h"
+#include "runtime/thread_placement.h"
 
 namespace walshift::runtime {
 
@@ -49,7 +51,8 @@ class Job {
 // case all the others are stalled. See journal/session-scheduling.md.
 //
 // A job's cycle time is the interval between two of its starts. A short one means that its client
-// is near and waits for each response, so threads then wake earlier and block later.
+// is near and waits for each response, so threads then wake earlier and block later. With a
+// long one, they avoid each other's cores, which would delay a single short job.
 class Scheduler {
  public:
   // Unparks `task` at `deadline`, which then becomes kNoDeadline. Only the scheduler writes it.
@@ -86,6 +89,7 @@ class Scheduler {
 
   struct Sleeper {
     std::shared_ptr<Task> task;
+    ThreadPlacement& placement;
     bool is_woken = false;
   };
 
@@ -107,22 +111,25 @@ class Scheduler {
   // Those with a Guard may release mutex_ for a while.
   void start_thread(bool is_watchdog) REQUIRES(mutex_);
   void run_thread(bool is_watchdog);
-  void run_next_jobs(Guard& guard, Batch& batch) REQUIRES(mutex_);
+  void run_next_jobs(Guard& guard, Batch& batch, ThreadPlacement& placement) REQUIRES(mutex_);
   void fill_batch(Batch& batch, Job& first_job) REQUIRES(mutex_);
   void run_batch(Batch& batch);
   void postpone_batch_deadline(TimePoint now) REQUIRES(mutex_);
   void requeue_stalled_jobs(TimePoint now) REQUIRES(mutex_);
-  void poll_events(Guard& guard, TimePoint now, bool should_block) REQUIRES(mutex_);
-  void sleep_until_needed(Guard& guard) REQUIRES(mutex_);
+  void poll_events(Guard& guard, ThreadPlacement& placement, TimePoint now, bool should_block)
+      REQUIRES(mutex_);
+  void sleep_until_needed(Guard& guard, ThreadPlacement& placement) REQUIRES(mutex_);
   void wake_thread_for_backlog(Guard& guard) REQUIRES(mutex_);
   void appoint_watchdog(Guard& guard) REQUIRES(mutex_);
   size_t get_job_count() const REQUIRES(mutex_) { return jobs_.get_size(); }
+  bool has_near_clients() const REQUIRES(mutex_);
   bool can_add_thread() const REQUIRES(mutex_) {
     return !is_stopping_ && threads_.size() - sleepers_.size() < max_thread_count_;
   }
 
   const std::string thread_name_;
   Poller poller_;
+  ThreadPlacement::ThreadCounts thread_counts_{};
 
   // When a batch must pause for a poll, or the minimum for an urgent job. Written under mutex_.
   alignas(kCacheLineSize) std::atomic<TimePoint> batch_deadline_;
@@ -137,12 +144,14 @@ class Scheduler {
   TimePoint thread_retry_time_ GUARDED_BY(mutex_);  // After a failed start of a thread.
   Duration cycle_time_ GUARDED_BY(mutex_);          // The moving average.
   Sleeper* watchdog_ GUARDED_BY(mutex_) = nullptr;
+  ThreadPlacement* polling_placement_ GUARDED_BY(mutex_) = nullptr;
   uint64_t started_job_count_ GUARDED_BY(mutex_) = 0;
   size_t max_thread_count_ GUARDED_BY(mutex_) = 1;
   JobQueue jobs_ GUARDED_BY(mutex_);
   std::vector<Batch*> batches_ GUARDED_BY(mutex_);  // Those that began with several jobs.
   std::multimap<TimePoint, Timer*> timers_ GUARDED_BY(mutex_);
   std::vector<std::thread> threads_ GUARDED_BY(mutex_);
+  std::deque<ThreadPlacement> placements_ GUARDED_BY(mutex_);  // They outlive their threads.
   std::vector<Sleeper*> sleepers_ GUARDED_BY(mutex_);  // The last one has the warmest cache.
 };
 
