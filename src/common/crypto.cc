@@ -1,10 +1,13 @@
 #include "common/crypto.h"
 
+#include <openssl/core_names.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 #include <openssl/sha.h>
+
+#include <array>
+#include <memory>
 
 #include "common/bytes.h"
 #include "common/check.h"
@@ -18,6 +21,22 @@ const unsigned char* get_input(std::string_view bytes) {
 
 unsigned char* get_output(std::string& bytes) {
   return reinterpret_cast<unsigned char*>(bytes.data());
+}
+
+using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+MacContext create_hmac_context() {
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> algorithm(
+      EVP_MAC_fetch(nullptr, OSSL_MAC_NAME_HMAC, nullptr), EVP_MAC_free);
+  WALSHIFT_CHECK(algorithm != nullptr);
+  MacContext context(EVP_MAC_CTX_new(algorithm.get()), EVP_MAC_CTX_free);
+  std::string digest_name = OSSL_DIGEST_NAME_SHA2_256;
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
+      OSSL_PARAM_construct_end()};
+  WALSHIFT_CHECK(context != nullptr &&
+                 EVP_MAC_CTX_set_params(context.get(), parameters.data()) == 1);
+  return context;
 }
 
 }  // namespace
@@ -39,9 +58,14 @@ std::string compute_sha256(std::string_view message) {
 }
 
 std::string compute_hmac_sha256(std::string_view key, std::string_view message) {
+  // A new context looks up its algorithms under a global lock, which costs more than the hashes.
+  thread_local const MacContext context = create_hmac_context();
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  WALSHIFT_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), get_input(message), message.size(),
-                      get_output(digest), nullptr) != nullptr);
+  // A null key would select the previous one.
+  WALSHIFT_CHECK(
+      EVP_MAC_init(context.get(), get_input(key.empty() ? "" : key), key.size(), nullptr) == 1 &&
+      EVP_MAC_update(context.get(), get_input(message), message.size()) == 1 &&
+      EVP_MAC_final(context.get(), get_output(digest), nullptr, digest.size()) == 1);
   return digest;
 }
 

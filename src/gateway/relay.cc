@@ -28,6 +28,15 @@ constexpr Duration kProbeInterval = 1s;
 // A request may have ended its primaries in a way that they could not report.
 constexpr size_t kMaxLostPrimaryCount = 2;
 
+// Idle sessions move after those that wait for a response, and not all at once.
+Duration compute_idle_move_delay(uint64_t session_count, uint64_t sequence_number) {
+  constexpr Duration kDelayPerSession = 2ms;
+  constexpr Duration kMaxDelay = 2s;
+  const Duration delay =
+      std::min(kDelayPerSession * static_cast<int64_t>(session_count), kMaxDelay);
+  return delay + delay * static_cast<int64_t>(sequence_number % 1024) / 1024;
+}
+
 // The end of the input can follow a Terminate message, after which a client expects no error.
 std::string_view read_client_input(protocol::Connection& client) {
   try {
@@ -173,8 +182,10 @@ bool Relay::relay_bytes() {
     if (!stream_) {
       const runtime::Watermark& change_count = context_.router.get_change_count();
       route_alarm.emplace(change_count, change_count.get_lsn() + 1);
-      if (get_monotonic_time() < retry_time_) {
-        deadline = retry_time_;
+      const TimePoint move_time =
+          has_pending_input() ? retry_time_ : std::max(retry_time_, idle_move_time_);
+      if (get_monotonic_time() < move_time) {
+        deadline = move_time;
       } else if (context_.is_local_primary()) {
         client_.flush();  // The local session would wait for input first.
         retry_time_ = make_deadline(kRetryInterval);
@@ -323,6 +334,8 @@ void Relay::detach() {
     std::string().swap(first_request_);
     first_request_memory_ = nullptr;
   }
+  idle_move_time_ = make_deadline(
+      compute_idle_move_delay(context_.router.get_session_count(), context_.detach_count++));
   filter_.discard_input();
   sent_offset_ = point_.input_offset;
 }

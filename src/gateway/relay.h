@@ -46,6 +46,7 @@ struct RelayContext {
   // By the process ID of their cancel requests.
   std::multimap<int32_t, Relay*> relays GUARDED_BY(mutex);
 
+  std::atomic<uint64_t> detach_count = 0;
   std::atomic<uint64_t> move_count = 0;
   std::atomic<uint64_t> failed_move_count = 0;
 };
@@ -124,6 +125,7 @@ class Relay {
   runtime::MemoryPool::GrantPtr first_request_memory_;
   bool is_resuming_ = false;
   TimePoint retry_time_;
+  TimePoint idle_move_time_;  // Without pending input, the session stays detached until then.
   TimePoint primary_deadline_ = kNoDeadline;
 
   TimePoint probe_time_;  // Of the last probe, or the start of the pending request.

@@ -12,7 +12,8 @@ namespace walshift::protocol {
 namespace {
 
 constexpr size_t kLengthSize = sizeof(uint32_t);
-constexpr size_t kInitialInputSize = 8 << 10;
+constexpr size_t kPipelineInputSize = 8 << 10;
+constexpr size_t kMinInputGrowth = 1 << 10;
 
 // A buffer that a large message has grown beyond this size is freed once it is empty.
 constexpr size_t kMaxRetainedBufferSize = 256 << 10;
@@ -242,13 +243,16 @@ void Connection::list_hot_memory(PrefetchList& list) const {
 }
 
 std::span<char> Connection::reserve_input() {
+  // Most sessions never fill kMinInputGrowth, and a new page costs a moving session microseconds.
+  const bool should_grow =
+      input_end_ == input_.size() && (input_start_ == 0 || input_.size() < kPipelineInputSize);
   if (input_start_ != 0) {
     input_end_ -= input_start_;
     std::memmove(input_.data(), input_.data() + input_start_, input_end_);
     input_start_ = 0;
   }
-  if (input_end_ == input_.size() || input_.size() < kInitialInputSize) {
-    input_.resize(input_.size() + std::clamp(input_.size(), kInitialInputSize, kMaxInputGrowth));
+  if (should_grow) {
+    input_.resize(input_.size() + std::clamp(input_.size(), kMinInputGrowth, kMaxInputGrowth));
   }
   return std::span(input_).subspan(input_end_);
 }

@@ -12,6 +12,7 @@ enum class ControlTag : char {
   kClientAddress = 'd',
   kHotSet = 'h',
   kArchiveReport = 's',
+  kSessionCount = 'n',
   kLowLagRequest = 'l'
 };
 
@@ -46,6 +47,12 @@ std::optional<consensus::Message> Messenger::receive_frame(NodeId peer_id, std::
           codec::decode<ArchiveReport>(payload, "an archive report", sql_state::kProtocolViolation);
       const LockGuard lock(mutex_);
       archive_reports_[peer_id] = report;
+      return std::nullopt;
+    }
+    case ControlTag::kSessionCount: {
+      const uint64_t count = ByteReader(payload, sql_state::kProtocolViolation).read_varint();
+      const LockGuard lock(mutex_);
+      session_counts_[peer_id] = count;
       return std::nullopt;
     }
     case ControlTag::kLowLagRequest:
@@ -90,8 +97,18 @@ void Messenger::send_hot_set_message(NodeId peer_id, std::string_view payload) {
 }
 
 void Messenger::announce_archive(ArchiveReport report) {
-  loop_.post([this, frame = make_frame(ControlTag::kArchiveReport,
-                                       codec::encode(report, kFormatVersion4))] {
+  broadcast_version_4_frame(
+      make_frame(ControlTag::kArchiveReport, codec::encode(report, kFormatVersion4)));
+}
+
+void Messenger::announce_session_count(uint64_t active_session_count) {
+  std::string frame = make_frame(ControlTag::kSessionCount);
+  ByteWriter(frame).write_varint(active_session_count);
+  broadcast_version_4_frame(std::move(frame));
+}
+
+void Messenger::broadcast_version_4_frame(std::string frame) {
+  loop_.post([this, frame = std::move(frame)] {
     for (const Member& member : consensus_.get_membership().members) {
       if (network_.get_peer_version(member.id) >= kFormatVersion4) {
         network_.send_frame(member.id, frame);
@@ -117,6 +134,7 @@ void Messenger::request_low_lag() {
 void Messenger::copy_announcements(PeerStatus& peer) {
   const LockGuard lock(mutex_);
   peer.client_address = client_addresses_[peer.id];
+  peer.active_session_count = session_counts_[peer.id];
   peer.archive = archive_reports_[peer.id];
 }
 

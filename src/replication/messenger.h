@@ -36,12 +36,15 @@ class Messenger {
   void send_to_primary(std::string payload);
   void send_hot_set_message(NodeId peer_id, std::string_view payload);
   void announce_archive(ArchiveReport report);
+  void announce_session_count(uint64_t active_session_count);
   void request_low_lag();
 
   // Sets the fields of `peer` that the peer itself has announced.
   void copy_announcements(PeerStatus& peer);
 
  private:
+  void broadcast_version_4_frame(std::string frame);
+
   runtime::EventLoop& loop_;
   const Options& options_;
   PeerNetwork& network_;
@@ -52,6 +55,7 @@ class Messenger {
   std::atomic<TimePoint> next_low_lag_request_time_ = consensus::kNever;
   Mutex mutex_;
   std::map<NodeId, std::string> client_addresses_ GUARDED_BY(mutex_);
+  std::map<NodeId, uint64_t> session_counts_ GUARDED_BY(mutex_);
   std::map<NodeId, ArchiveReport> archive_reports_ GUARDED_BY(mutex_);
 };
 

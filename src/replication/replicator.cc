@@ -558,6 +558,10 @@ void Replicator::announce_archive(ArchiveReport report) {
   implementation_->messenger_.announce_archive(report);
 }
 
+void Replicator::announce_session_count(uint64_t active_session_count) {
+  implementation_->messenger_.announce_session_count(active_session_count);
+}
+
 Status Replicator::get_status() const {
   const LockGuard lock(implementation_->mutex_);
   Status status = implementation_->status_;
@@ -575,8 +579,12 @@ bool Replicator::promote(TimePoint deadline) {
   const auto is_finished = [&]() REQUIRES(state.mutex_) {
     return state.status_.leadership.is_primary || state.is_stopped_;
   };
-  // A successor accepts no writes until it has applied its backlog, so that must be short.
-  constexpr Duration kMaxReplayLag = 1s;
+  // A successor accepts no writes until it has applied its backlog, so that must be short. The
+  // limit grows, because some loads permit no shorter lag.
+  const auto get_max_replay_lag = [start_time = get_monotonic_time()] {
+    return std::min<Duration>(25ms + (get_monotonic_time() - start_time) / 4, 1s);
+  };
+  TimePoint request_time;
   Lsn target_lsn = kInvalidLsn;
   TimePoint target_expiry;
   bool is_caught_up = false;
@@ -588,15 +596,14 @@ bool Replicator::promote(TimePoint deadline) {
       target_expiry = {};
     } else if (is_expired || applied_lsn >= target_lsn) {
       target_lsn = std::max(state.status_.heartbeat_commit_lsn, state.commit_watermark_.get_lsn());
-      target_expiry = make_deadline(kMaxReplayLag);
+      target_expiry = make_deadline(get_max_replay_lag());
       is_caught_up = !is_expired || applied_lsn >= target_lsn;
     }
-    if (is_caught_up) {
+    if (is_caught_up && get_monotonic_time() >= request_time) {
+      request_time = make_deadline(state.options_.heartbeat_interval / 2);
       state.loop_.post([&state] { state.consensus_.request_leadership(); });
     }
-    state.status_changed_.wait_until(
-        lock, is_finished,
-        std::min(deadline, make_deadline(state.options_.heartbeat_interval / 2)));
+    state.status_changed_.wait_until(lock, is_finished, std::min(deadline, make_deadline(5ms)));
   } while (!is_finished() && get_monotonic_time() < deadline);
   return state.status_.leadership.is_primary;
 }

@@ -68,8 +68,9 @@ class Replicator {
   void set_peer_wal_keep_size(uint64_t size);
   uint64_t get_peer_wal_keep_size() const;
 
-  // Sends `report` to the peers, for their PeerStatus. Does not block.
+  // These send their argument to the peers, for their PeerStatus, and do not block.
   void announce_archive(ArchiveReport report);
+  void announce_session_count(uint64_t active_session_count);
 
   Status get_status() const;
   Incarnation get_incarnation() const;

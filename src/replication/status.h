@@ -65,7 +65,8 @@ struct PeerStatus {
   consensus::DiskReport disk;                  // From the latest report.
   std::string client_address;                  // Empty until the peer has announced it.
   StandbyProgress progress;
-  ArchiveReport archive;  // The last one, also of an unreachable peer.
+  ArchiveReport archive;              // The last one, also of an unreachable peer.
+  uint64_t active_session_count = 0;  // The last that it has announced as the primary.
   // Its last connection ended without a timeout, as it does when its process ends.
   bool has_closed_connection = false;
 };

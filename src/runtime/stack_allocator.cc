@@ -41,10 +41,25 @@ class StackPool {
     if (const LockGuard lock(mutex_); !free_stacks_.empty()) {
       return pop_stack_unlocked();
     }
-    const Stack stack = map_stack();
-    const LockGuard lock(mutex_);
-    stack_ends_.insert(static_cast<char*>(stack.sp));
-    return stack;
+    return create_stack();
+  }
+
+  // Returns true if it has added a stack, and false once there are `count`.
+  bool extend_reserve(size_t count) {
+    // What a session uses for a short statement.
+    constexpr size_t kResidentSize = size_t{16} << 10;
+    {
+      const LockGuard lock(mutex_);
+      reserved_count_ = count;
+      if (free_stacks_.size() >= count) {
+        start_unmapping_unlocked();
+        return false;
+      }
+    }
+    const Stack stack = create_stack();
+    madvise(static_cast<char*>(stack.sp) - kResidentSize, kResidentSize, MADV_POPULATE_WRITE);
+    release_stack(stack);
+    return true;
   }
 
   // Returns the highest address, exclusive, of the stack that contains `address`.
@@ -56,8 +71,23 @@ class StackPool {
   void release_stack(const Stack& stack) {
     const LockGuard lock(mutex_);
     free_stacks_.push_back(stack);
+    start_unmapping_unlocked();
+  }
+
+ private:
+  static constexpr Duration kReuseTimeout = 1s;
+  static constexpr Duration kUnmapInterval = 2ms;
+
+  Stack create_stack() {
+    const Stack stack = map_stack();
+    const LockGuard lock(mutex_);
+    stack_ends_.insert(static_cast<char*>(stack.sp));
+    return stack;
+  }
+
+  void start_unmapping_unlocked() REQUIRES(mutex_) {
     try {
-      if (!std::exchange(is_unmapping_, true)) {
+      if (free_stacks_.size() > reserved_count_ && !std::exchange(is_unmapping_, true)) {
         std::thread([this] { unmap_free_stacks(); }).detach();
       }
     } catch (const std::system_error&) {
@@ -65,10 +95,6 @@ class StackPool {
       is_unmapping_ = false;
     }
   }
-
- private:
-  static constexpr Duration kReuseTimeout = 1s;
-  static constexpr Duration kUnmapInterval = 2ms;
 
   Stack pop_stack_unlocked() REQUIRES(mutex_) {
     const Stack stack = free_stacks_.back();
@@ -80,7 +106,7 @@ class StackPool {
     set_thread_name("unmap-stacks");
     std::this_thread::sleep_for(kReuseTimeout);
     UniqueLock lock(mutex_);
-    while (!free_stacks_.empty()) {
+    while (free_stacks_.size() > reserved_count_) {
       const Stack stack = pop_stack_unlocked();
       stack_ends_.erase(static_cast<char*>(stack.sp));
       lock.unlock();
@@ -94,6 +120,7 @@ class StackPool {
   Mutex mutex_;
   std::vector<Stack> free_stacks_ GUARDED_BY(mutex_);
   std::set<char*> stack_ends_ GUARDED_BY(mutex_);
+  size_t reserved_count_ GUARDED_BY(mutex_) = 0;
   bool is_unmapping_ GUARDED_BY(mutex_) = false;
 };
 
@@ -108,6 +135,16 @@ StackPool& get_pool() {
 Stack StackAllocator::allocate() { return get_pool().acquire_stack(); }
 
 void StackAllocator::deallocate(const Stack& stack) { get_pool().release_stack(stack); }
+
+void reserve_stacks(size_t count) {
+  try {
+    while (get_pool().extend_reserve(count)) {
+      yield_if_due();
+    }
+  } catch (const std::bad_alloc&) {
+    get_pool().extend_reserve(0);  // The running coroutines need the address space.
+  }
+}
 
 [[gnu::no_sanitize_address]] void release_unused_stack() {
   constexpr size_t kRetainedSize = size_t{64} << 10;

@@ -15,6 +15,10 @@ struct StackAllocator {
   static void deallocate(const boost::context::stack_context& stack);
 };
 
+// Keeps `count` free stacks with their first pages resident, for coroutines that will start at
+// once. Yields while it maps them, and stops when memory is exhausted.
+void reserve_stacks(size_t count);
+
 // Returns the pages that a deep recursion has left on the calling coroutine's stack to the kernel.
 // Makes no system call if there are none, and does nothing on a plain thread.
 void release_unused_stack();

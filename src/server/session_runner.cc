@@ -136,6 +136,8 @@ void process_relayed_queries(Session& session, Attachment& attachment,
     if (process_queries(session, resumed) == SessionEnd::kHandover) {
       reporter.write_handover();
       session.get_connection().flush();
+      // The other sessions' handovers precede the destruction of this one.
+      runtime::Task::get_current().yield();
     }
   } catch (const Error&) {
     if (session.get_status().is_terminated) {
@@ -236,6 +238,7 @@ void resume_relayed_session(const ServerContext& server, protocol::Connection& c
   }
   connection.shrink_buffers();
   const auto session = restore_session(server, connection, identity, *resumed, /*is_relayed=*/true);
+  server.relay.get_takeover_monitor().record_resumption();
   process_relayed_queries(*session, *resumed->attachment, &*resumed);
 }
 

@@ -33,6 +33,14 @@ class StatisticsTask {
         schedules_[table->storage_id].deadline = get_monotonic_time();
       }
     }
+    // The previous primary has been analyzing the busy tables, and this one has a backlog.
+    for (const auto& [storage_id, change_count] : registry_.get_change_counts()) {
+      const catalog::StatisticsPtr statistics = registry_.find_statistics(storage_id);
+      if (statistics && !statistics->is_provisional && change_count >= kMinChangeCount &&
+          change_count < statistics->row_count) {
+        schedules_[storage_id] = {kMaxTableInterval / 2, make_deadline(kMaxTableInterval / 2)};
+      }
+    }
   }
 
   void analyze_due_tables() {

@@ -6,6 +6,15 @@
 namespace walshift::server {
 namespace {
 
+std::string_view find_commit_tag(const wal::Record& record) {
+  const bool is_rich = record.type == wal::RecordType::kRichTransaction;
+  return is_rich || record.type == wal::RecordType::kLeanTransaction
+             ? transaction::CommitRecordReader(record.payload, is_rich).get_session_tag()
+             : std::string_view();
+}
+
+}  // namespace
+
 CommitTag decode_commit_tag(std::string_view bytes) {
   ByteReader reader(bytes);
   CommitTag tag{reader.read_fixed<uint64_t>(), reader.read_varint()};
@@ -19,15 +28,6 @@ CommitTag decode_commit_tag(std::string_view bytes) {
   }
   return tag;
 }
-
-std::string_view find_commit_tag(const wal::Record& record) {
-  const bool is_rich = record.type == wal::RecordType::kRichTransaction;
-  return is_rich || record.type == wal::RecordType::kLeanTransaction
-             ? transaction::CommitRecordReader(record.payload, is_rich).get_session_tag()
-             : std::string_view();
-}
-
-}  // namespace
 
 // Positional, like the other entries, because each relayed commit has one.
 std::string encode_commit_tag(const CommitTag& tag) {
@@ -47,9 +47,10 @@ std::string encode_commit_tag(const CommitTag& tag) {
   return bytes;
 }
 
-std::optional<CommitTag> find_last_commit(const wal::Wal& wal, uint64_t session_id, Lsn start_lsn,
-                                          Lsn end_lsn) {
-  std::optional<CommitTag> last_tag;
+void visit_commit_tags(
+    const wal::Wal& wal, Lsn start_lsn, Lsn end_lsn,
+    absl::FunctionRef<void(const wal::Record&, const CommitTagHeader&, std::string_view tag)>
+        visit) {
   try {
     bool is_boundary = false;
     runtime::run_blocking(
@@ -59,16 +60,15 @@ std::optional<CommitTag> find_last_commit(const wal::Wal& wal, uint64_t session_
                   format_lsn(start_lsn));
     }
     for (wal::Reader reader(wal, start_lsn); const auto record = reader.read_record(end_lsn);) {
-      const std::string_view tag = find_commit_tag(*record);
-      if (!tag.empty() && ByteReader(tag).read_fixed<uint64_t>() == session_id) {
-        last_tag = decode_commit_tag(tag);
+      if (const std::string_view tag = find_commit_tag(*record); !tag.empty()) {
+        ByteReader header(tag);
+        visit(*record, {header.read_fixed<uint64_t>(), header.read_varint()}, tag);
       }
       runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
     }
   } catch (const Error& error) {
     throw make_unknown_outcome_error(error.get_message());
   }
-  return last_tag;
 }
 
 Error make_unknown_outcome_error(std::string cause) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <string>
 
@@ -9,7 +11,8 @@
 
 namespace walshift::wal {
 class Wal;
-}
+struct Record;
+}  // namespace walshift::wal
 
 namespace walshift::server {
 
@@ -30,11 +33,19 @@ struct CommitTag {
 };
 
 std::string encode_commit_tag(const CommitTag& tag);
+CommitTag decode_commit_tag(std::string_view bytes);
 
-// Returns the session's last commit between `start_lsn` and the record boundary `end_lsn`. Throws a
-// fatal 08007 if the node cannot read that WAL.
-std::optional<CommitTag> find_last_commit(const wal::Wal& wal, uint64_t session_id, Lsn start_lsn,
-                                          Lsn end_lsn);
+struct CommitTagHeader {
+  uint64_t session_id = 0;
+  uint64_t input_offset = 0;
+};
+
+// Visits the encoded tags between `start_lsn` and the record boundary `end_lsn`. Throws a fatal
+// 08007 if the node cannot read that WAL.
+void visit_commit_tags(
+    const wal::Wal& wal, Lsn start_lsn, Lsn end_lsn,
+    absl::FunctionRef<void(const wal::Record&, const CommitTagHeader&, std::string_view tag)>
+        visit);
 
 // Returns the fatal 08007 that ends a session whose last request may have committed.
 Error make_unknown_outcome_error(std::string cause);

@@ -61,7 +61,12 @@ void DemotionPolicy::drain_transactions(Term term) {
   };
   for (int attempt = 1;; ++attempt) {
     is_holding_ = true;
-    if (wait_for_open_transactions(attempt < kAttemptCount ? kHoldDuration : kLastHoldDuration)) {
+    const TimePoint start_time = get_monotonic_time();
+    const size_t open_count =
+        wait_for_open_transactions(attempt < kAttemptCount ? kHoldDuration : kLastHoldDuration);
+    log_info("held new transactions for a switchover: {} were still open after {} ms", open_count,
+             (get_monotonic_time() - start_time) / 1ms);
+    if (open_count == 0) {
       break;
     }
     if (attempt == kAttemptCount) {
@@ -83,8 +88,8 @@ void DemotionPolicy::drain_transactions(Term term) {
   }
 }
 
-// Returns false after `max_duration`, or when no transaction has ended for kHoldDuration.
-bool DemotionPolicy::wait_for_open_transactions(Duration max_duration) {
+// Returns how many remain after `max_duration`, or when none has ended for kHoldDuration.
+size_t DemotionPolicy::wait_for_open_transactions(Duration max_duration) {
   const TimePoint deadline = make_deadline(max_duration);
   TimePoint progress_deadline = kNoDeadline;
   for (size_t min_count = SIZE_MAX;; runtime::sleep_for(500us)) {
@@ -97,7 +102,7 @@ bool DemotionPolicy::wait_for_open_transactions(Duration max_duration) {
       progress_deadline = make_deadline(kHoldDuration);
     }
     if (count == 0 || get_monotonic_time() >= std::min(deadline, progress_deadline)) {
-      return count == 0;
+      return count;
     }
   }
 }

@@ -39,7 +39,7 @@ class DemotionPolicy {
   bool must_end(const SessionStatus& status) const;
   void release_sessions();
   void drain_transactions(Term term);
-  bool wait_for_open_transactions(Duration max_duration);
+  size_t wait_for_open_transactions(Duration max_duration);
   void end_demoted_sessions(Term demoted_term);
   void visit_demoted_sessions(Term demoted_term, const SessionRegistry::Visitor& visitor) const;
 

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include "common/log.h"
 #include "common/memory_budget.h"
 #include "common/resident_memory.h"
 #include "node/node.h"
@@ -62,11 +63,13 @@ RelayService::RelayService(const SettingService& settings, node::Node& node,
     : client_address_(get_client_address(settings.get_configuration())),
       node_(node),
       sessions_(sessions),
+      loop_(loop),
       member_tls_(settings.get_member_tls()),
       token_authority_(settings.get_peer_secret(), settings.get_configuration().system_identifier,
                        {[this] { return node_.get_wal().get_cluster_version(); },
                         [this] { start_relaying().router.request_statuses(); }}),
       crash_notifier_(token_authority_, sessions),
+      commit_index_(node.get_wal()),
       demotion_policy_(node, sessions, loop),
       router_(loop, {[this] { return list_member_addresses(); }, [this] { return member_tls_; },
                      protocol::LinkSecurity::kMemberCertificate,
@@ -86,6 +89,7 @@ RelayService::RelayService(const SettingService& settings, node::Node& node,
       revocation_file_(settings.get_configuration().data_directory, token_authority_, loop) {
   loop.spawn([this] { maintain_crash_notice(); });
   loop.spawn([this] { monitor_memory(); });
+  loop.spawn([this] { takeover_monitor_.maintain_reserve(); });
 }
 
 // A process that the kernel kills sends no crash notice, so the relays have to know beforehand.
@@ -159,6 +163,12 @@ void RelayService::handle_writable_term_change() {
   const LockGuard guard(mutex_);
   term_change_count_.advance_to(term_change_count_.get_lsn() + 1);
   std::ranges::for_each(links_, &gateway::Link::request_status);
+  if (const Term term = node_.get_writable_term(); term != 0) {
+    loop_.spawn([this, term] {
+      log_info("accepting writes in term {}", term);
+      takeover_monitor_.log_resumptions();
+    });
+  }
 }
 
 gateway::RelayContext& RelayService::start_relaying() {

@@ -5,9 +5,11 @@
 #include "common/mutex.h"
 #include "gateway/relay.h"
 #include "runtime/handshake_queue.h"
+#include "server/relay/commit_index.h"
 #include "server/relay/crash_notifier.h"
 #include "server/relay/demotion_policy.h"
 #include "server/relay/revocation_file.h"
+#include "server/relay/takeover_monitor.h"
 #include "server/relay/token_authority.h"
 #include "server/settings/setting_service.h"
 #include "sql/engine/text_store.h"
@@ -39,6 +41,8 @@ class RelayService {
   TokenAuthority& get_token_authority() { return token_authority_; }
   RevocationFile& get_revocation_file() { return revocation_file_; }
   CrashNotifier& get_crash_notifier() { return crash_notifier_; }
+  CommitIndex& get_commit_index() { return commit_index_; }
+  TakeoverMonitor& get_takeover_monitor() { return takeover_monitor_; }
 
   // Connects to the other members on first use.
   gateway::RelayContext& start_relaying();
@@ -78,9 +82,12 @@ class RelayService {
   const std::string client_address_;
   node::Node& node_;
   const SessionRegistry& sessions_;
+  runtime::EventLoop& loop_;
   const std::shared_ptr<const runtime::TlsContext> member_tls_;
   TokenAuthority token_authority_;
   CrashNotifier crash_notifier_;
+  CommitIndex commit_index_;
+  TakeoverMonitor takeover_monitor_{node_, sessions_};
   runtime::Watermark term_change_count_;
   DemotionPolicy demotion_policy_;
   sql::TextStore retained_bytes_;

@@ -60,10 +60,9 @@ std::optional<ResumedSession> prepare_resumption(node::Node& node, RelayService&
   if (!wait_for_appended_commits(node, term)) {
     return std::nullopt;
   }
-  std::optional<CommitTag> commit =
-      find_last_commit(node.get_wal(), identity.session_id, point.lsn,
-                       node.get_database().get_applied_watermark().get_lsn());
-  if (!commit || commit->input_offset <= point.input_offset) {
+  std::optional<CommitTag> commit = relay.get_commit_index().find_commit(
+      identity.session_id, point, node.get_database().get_applied_watermark().get_lsn());
+  if (!commit) {
     return session;
   }
   if (!commit->response || commit->response->start_offset != point.input_offset ||
