@@ -17,6 +17,9 @@ static bool is_defined(Identity identity, FormatVersion) {
   return false;
 }
 
+static bool is_defined(IndexMethod method, FormatVersion) {
+  return method <= IndexMethod::kGinPaths;
+}
 static bool is_defined(BuildState state, FormatVersion) { return state <= BuildState::kMerging; }
 
 static bool is_defined(ReferentialAction action, FormatVersion) {
@@ -71,12 +74,13 @@ static auto get_fields(Column& object) {
 }
 
 static auto get_fields(Index& object) {
-  return std::tie(
-      object.oid, object.name, object.storage_id, object.columns, object.is_unique,
-      object.constraint_oid, object.elements, object.predicate, object.expression_columns,
-      object.included_columns, object.are_nulls_distinct, object.is_valid, codec::kSinceVersion2,
-      object.replaced_oid, codec::kSinceVersion3, object.has_verified_keys, codec::kSinceVersion4,
-      object.build_state, object.log_storage_id, object.rebuilt_oid, object.inherited_oid);
+  return std::tie(object.oid, object.name, object.storage_id, object.columns, object.is_unique,
+                  object.constraint_oid, object.elements, object.predicate,
+                  object.expression_columns, object.included_columns, object.are_nulls_distinct,
+                  object.is_valid, codec::kSinceVersion2, object.replaced_oid,
+                  codec::kSinceVersion3, object.has_verified_keys, codec::kSinceVersion4,
+                  object.build_state, object.log_storage_id, object.rebuilt_oid,
+                  object.inherited_oid, object.is_exclusion, object.method);
 }
 
 static auto get_fields(IndexElement& object) {
@@ -145,7 +149,7 @@ static auto get_fields(Table& object) {
                   object.replica_identity_index_oid, object.missing_values, object.foreign_keys,
                   object.child_oids, object.view_query, object.view_sources, codec::kSinceVersion4,
                   object.triggers, object.partition_key, object.partition_bound,
-                  object.detached_from_oid);
+                  object.detached_from_oid, object.is_unlogged, object.has_row_security);
 }
 
 static auto get_fields(Sequence& object) {

@@ -22,7 +22,8 @@ const Index* find_index_by(const Table& table, const Key& key, Member member) {
 }  // namespace
 
 bool Index::has_expressions() const {
-  return !elements.empty() && (!predicate.empty() || absl::c_linear_search(columns, 0));
+  return !elements.empty() &&
+         (!predicate.empty() || is_inverted() || absl::c_linear_search(columns, 0));
 }
 
 bool Table::decode_row(std::string_view encoded_row, types::Row& values,
@@ -140,7 +141,8 @@ bool Publication::includes_schema(Oid schema_oid) const {
 }
 
 bool Publication::includes_table(const Table& table) const {
-  return includes_schema(table.schema_oid) || find_table(table.oid) != nullptr;
+  return !table.is_unlogged &&
+         (includes_schema(table.schema_oid) || find_table(table.oid) != nullptr);
 }
 
 RelationKind get_command_kind(RelationKind kind) {

@@ -84,6 +84,13 @@ enum class BuildState : uint8_t {
   kMerging,  // They maintain its entries, of which those in the log can be outdated or missing.
 };
 
+enum class IndexMethod : uint8_t {
+  kBtree,
+  kHash,      // It is stored like kBtree.
+  kGin,       // A row has an entry for each token of its key (types/index_tokens.h).
+  kGinPaths,  // Likewise, with jsonb_path_ops.
+};
+
 struct Index {
   Oid oid = kInvalidOid;
   std::string name;
@@ -105,8 +112,13 @@ struct Index {
   StorageId log_storage_id = 0;     // Of the change log, or 0 with BuildState::kNone.
   Oid rebuilt_oid = kInvalidOid;    // For REINDEX CONCURRENTLY: the index that gets this storage.
   Oid inherited_oid = kInvalidOid;  // In a partition: the partitioned table's index.
+  bool is_exclusion = false;        // The unique index of an EXCLUDE constraint on equality.
+  IndexMethod method = IndexMethod::kBtree;
 
   bool is_primary_key() const { return storage_id == 0; }
+  // True if SQL treats the index as a unique one.
+  bool is_unique_key() const { return is_unique && !is_exclusion; }
+  bool is_inverted() const { return method >= IndexMethod::kGin; }
   bool is_loading() const { return build_state == BuildState::kLoading; }
   // Gives the index empty storage that writers maintain.
   void reset_storage(StorageId new_storage_id) {
@@ -117,7 +129,7 @@ struct Index {
     build_state = BuildState::kNone;
     log_storage_id = 0;
   }
-  // True for a partial index or an index on an expression.
+  // True for a partial or inverted index, or an index on an expression.
   bool has_expressions() const;
   types::KeyOrder get_order(size_t position) const {
     return elements.empty() ? types::KeyOrder() : elements[position].order;
@@ -276,6 +288,8 @@ struct Table {
   std::vector<ViewSource> view_sources;
 
   std::vector<Trigger> triggers;  // In the order of their names, in which they fire.
+  bool is_unlogged = false;       // Its changes are durable and replicated, but not decoded.
+  bool has_row_security = false;  // There are no policies, so only its owner accesses rows.
 
   std::optional<PartitionKey> partition_key;
   std::optional<PartitionBound> partition_bound;

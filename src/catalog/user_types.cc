@@ -163,6 +163,9 @@ std::string Catalog::format_exact_type(types::Type type,
   if (types::get_scalar_type(type.oid) == types::kBpchar && type.typmod == types::kNoTypmod) {
     return type.oid == types::kBpchar ? "bpchar" : "bpchar[]";
   }
+  if (types::get_scalar_type(type.oid) == types::kBit && type.typmod == types::kNoTypmod) {
+    return type.oid == types::kBit ? "\"bit\"" : "\"bit\"[]";
+  }
   return format_type(type, search_path);
 }
 

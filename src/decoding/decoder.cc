@@ -471,7 +471,14 @@ class Decoder::Implementation {
     set_catalog(std::move(catalog));
   }
 
-  void decode_truncation(const transaction::Truncation& truncation) {
+  void decode_truncation(transaction::Truncation truncation) {
+    std::erase_if(truncation.table_oids, [&](Oid oid) {
+      const catalog::Table* table = state_.catalog->find_table(oid);
+      return table != nullptr && table->is_unlogged;
+    });
+    if (truncation.table_oids.empty()) {
+      return;
+    }
     if (ddl_message_) {
       ddl_message_->add_truncation(truncation.table_oids);
       send_ddl_message();
@@ -510,6 +517,7 @@ class Decoder::Implementation {
       case EntryType::kSessionTag:
       case EntryType::kPutValue:
       case EntryType::kRetireValue:
+      case EntryType::kNotification:
         return;
       case EntryType::kOrigin:
         state_.origin = transaction::decode_origin(entry.value);
@@ -547,6 +555,9 @@ class Decoder::Implementation {
     if (table == nullptr) {
       throw Error(sql_state::kDataCorrupted, "change at {} references unknown table OID {}",
                   format_lsn(state_.change_lsn), entry.table_oid);
+    }
+    if (table->is_unlogged) {
+      return;
     }
     RowChange change{get_change_kind(entry), *table};
     const RowSelection selection = select_rows(change, entry, erased_key_);

@@ -14,6 +14,9 @@ void PublicationSet::add_publication(const catalog::Publication& publication) {
 
 std::vector<PublicationRule> PublicationSet::list_rules(const catalog::Table& table) const {
   std::vector<PublicationRule> rules;
+  if (table.is_unlogged) {
+    return rules;
+  }
   for (const auto& [publication, entries] : members_) {
     PublicationRule rule{publication->name, publication->actions};
     if (!publication->includes_schema(table.schema_oid)) {

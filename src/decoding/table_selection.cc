@@ -96,7 +96,7 @@ TableSelection::TableSelection(const slot::SelectionOptions& options,
 }
 
 std::vector<PublicationRule> TableSelection::list_rules(const catalog::Table& table) const {
-  if (table.is_view()) {
+  if (table.is_view() || table.is_unlogged) {
     return {};
   }
   if (publications_) {

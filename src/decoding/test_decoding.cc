@@ -152,6 +152,7 @@ class TestDecodingPlugin final : public OutputPlugin {
     } else if (is_number_type(type)) {
       output_ += format_value(value, type);
     } else {
+      output_ += types::is_bit_type(type) ? "B" : "";
       append_quoted(format_value(value, type));
     }
   }

@@ -111,12 +111,17 @@ bool Connection::has_buffered_message() const {
   return frame_size != 0 && frame_size <= input_end_ - input_start_;
 }
 
-std::string_view Connection::try_read_bytes() {
+bool Connection::try_receive_input() {
   if (!has_buffered_input()) {
     if (const std::optional<size_t> size = transport_->try_read(reserve_input())) {
       add_input(*size);
     }
   }
+  return has_buffered_input();
+}
+
+std::string_view Connection::try_read_bytes() {
+  try_receive_input();
   const size_t start = std::exchange(input_start_, input_end_);
   return {input_.data() + start, input_end_ - start};
 }

@@ -54,6 +54,8 @@ class Connection {
   FrontendType peek_message_type();
 
   bool has_buffered_input() const { return input_start_ != input_end_; }
+  // Like has_buffered_input, after a read that does not wait.
+  bool try_receive_input();
   bool has_buffered_message() const;
 
   // Consumes the input that is available without waiting. It is valid until the next read.

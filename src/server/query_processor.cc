@@ -5,6 +5,7 @@
 #include "server/logical/replication_command.h"
 #include "server/relay/relay_service.h"
 #include "server/relay/resumption.h"
+#include "server/session/channel_listener.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "server/utility/utility.h"
@@ -233,6 +234,9 @@ class QueryProcessor {
     if (session_.get_relay() == nullptr && status.state == SessionState::kIdle &&
         !connection_.has_buffered_input()) {
       session_.get_server().relay.check_closure();
+    }
+    if (ChannelListener* listener = session_.find_listener()) [[unlikely]] {
+      listener->wait_for_input();
     }
     if (connection_.peek_message_type() == FrontendType::kTerminate) {
       return true;

@@ -50,10 +50,13 @@ void throw_unique_violation(const catalog::Catalog& catalog, IndexEvaluator* eva
                             const catalog::Table& table, const catalog::Index& index,
                             const RowValues& values, bool is_index_build) {
   const catalog::Schema* schema = catalog.find_schema(table.schema_oid);
-  throw Error(sql_state::kUniqueViolation, "{} \"{}\"",
-              is_index_build ? "could not create unique index"
-                             : "duplicate key value violates unique constraint",
-              index.name)
+  constexpr SqlState kExclusionViolation = "23P01";
+  constexpr std::string_view kMessages[2][2] = {
+      {"duplicate key value violates unique constraint", "could not create unique index"},
+      {"conflicting key value violates exclusion constraint",
+       "could not create exclusion constraint"}};
+  throw Error(index.is_exclusion ? kExclusionViolation : sql_state::kUniqueViolation, "{} \"{}\"",
+              kMessages[index.is_exclusion][is_index_build], index.name)
       .with_detail(format_index_key(table, index, values, evaluator) +
                    (is_index_build ? " is duplicated." : " already exists."))
       .with_field(ErrorField::kSchema, schema != nullptr ? schema->name : "")

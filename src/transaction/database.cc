@@ -101,6 +101,8 @@ TimePoint Database::reclaim_values() {
 
 ValueReclaimer& Database::get_value_reclaimer() { return applier_->get_value_reclaimer(); }
 
+NotificationHub& Database::get_notification_hub() { return applier_->get_notification_hub(); }
+
 std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string& value) const {
   if (has_overlays_) [[unlikely]] {
     const SnapshotPtr snapshot = get_snapshot();
@@ -120,6 +122,7 @@ void Database::publish(Lsn lsn) {
     replace_snapshot(lsn);
     get_state_as_applier().get_key_update_log().discard_updates(lsn);
     get_state_as_applier().get_exclusive_update_log().discard_updates(lsn);
+    get_notification_hub().publish_notifications();
   }
   if (const Term term = wal_.get_term_at(lsn); term > get_state_as_applier().get_term()) {
     change_term(term);

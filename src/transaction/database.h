@@ -19,6 +19,7 @@ struct TableStatistics;
 namespace walshift::transaction {
 
 class Applier;
+class NotificationHub;
 class PrimaryState;
 class SpillCompactor;
 class StatisticsRegistry;
@@ -83,6 +84,8 @@ class Database {
   // The same for the erasure of external values.
   TimePoint reclaim_values();
   ValueReclaimer& get_value_reclaimer();
+
+  NotificationHub& get_notification_hub();
 
   // For the applier thread, before it publishes `lsn`; see ValueReclaimer::retain_storage.
   void retain_storage(catalog::StorageId storage_id, Lsn lsn);

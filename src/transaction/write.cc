@@ -15,7 +15,7 @@ void WriteEncoder::append_lean_entry(const Write& write,
                                      std::optional<std::string_view> stored_value,
                                      std::string& output) {
   if (write.key.empty()) {
-    if (write.type == EntryType::kCatalogChange) {
+    if (write.type == EntryType::kCatalogChange || write.type == EntryType::kNotification) {
       encode_entry({.type = write.type, .value = *write.value}, output);
     }
   } else if (write.type == EntryType::kPutValue || write.type == EntryType::kRetireValue) {

@@ -160,6 +160,16 @@ void WriteState::add_keyless_write(EntryType type, std::string_view value) {
   write_set_->add_write({.type = type, .value = copy_bytes(value)});
 }
 
+void WriteState::add_notification(const Notification& notification) {
+  if (notifications_ == nullptr) {
+    notifications_ = std::make_unique<NotificationSet>();
+  }
+  if (const std::string value = encode_notification(notification);
+      notifications_->add_notification(value, write_set_->get_write_count())) {
+    add_keyless_write(EntryType::kNotification, value);
+  }
+}
+
 ReservationSet& WriteState::get_reservations() {
   if (reservations_ == nullptr) {
     reservations_ = std::make_unique<ReservationSet>(lock_table_);
@@ -266,6 +276,9 @@ Savepoint WriteState::create_savepoint() const {
 
 void WriteState::rollback_to_savepoint(const Savepoint& savepoint) {
   write_set_->truncate_writes(savepoint.write_count);
+  if (notifications_ != nullptr) {
+    notifications_->truncate_notifications(savepoint.write_count);
+  }
   if (reservations_ != nullptr) {
     reservations_->cancel_from(savepoint.write_count);
   }

@@ -10,6 +10,7 @@
 #include "runtime/row_admission.h"
 #include "transaction/lock/fast_path_locks.h"
 #include "transaction/lock/spilled_locks.h"
+#include "transaction/notification.h"
 #include "transaction/savepoint.h"
 #include "transaction/write_set.h"
 
@@ -44,6 +45,8 @@ class WriteState {
     return write_set_->copy_bytes(bytes);
   }
   void add_keyless_write(EntryType type, std::string_view value);
+  // Omits a duplicate. Throws like NotificationSet::add_notification.
+  void add_notification(const Notification& notification);
   std::string& get_value_buffer() { return value_buffer_; }
 
   // find_reservations returns null before the first call of get_reservations.
@@ -151,6 +154,7 @@ class WriteState {
   std::shared_ptr<WriteSet> write_set_ = std::make_shared<WriteSet>();
   std::string value_buffer_;
   std::unique_ptr<ReservationSet> reservations_;
+  std::unique_ptr<NotificationSet> notifications_;
 
   MemoryReservation object_lock_memory_;
   MemoryReservation spillable_memory_;  // For what a spill frees.

@@ -1,9 +1,11 @@
 #include "common/bytes.h"
 #include "runtime/task.h"
+#include "types/bit_string.h"
 #include "types/cast.h"
 #include "types/enum.h"
 #include "types/input_memory.h"
 #include "types/interval.h"
+#include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/xid_snapshot.h"
 
@@ -130,6 +132,12 @@ Value read_value(ByteReader& reader, Oid type, const FormatOptions& options) {
       }
       return Interval{months, days, microseconds}.to_value();
     }
+    case kBit:
+    case kVarbit:
+      return Value::from_text(read_bits_binary(reader));
+    case kInet:
+    case kCidr:
+      return NetworkAddress::read_binary(reader, type).to_value();
     case kUuid:
       return Value::from_bytes(reader.read_bytes(16));
     case kBytea:
@@ -170,6 +178,10 @@ void append_binary(std::string& output, const Value& value, Oid type) {
     writer.write_big_endian(interval.microseconds);
     writer.write_big_endian(interval.days);
     writer.write_big_endian(interval.months);
+  } else if (is_bit_type(type)) {
+    append_bits_binary(output, value.get_text());
+  } else if (is_network_type(type)) {
+    NetworkAddress::from_value(value).append_binary(output, type);
   } else if (type == kPgSnapshot) {
     XidSnapshot::parse_text(value.get_text()).append_binary(output);
   } else if (type == kJsonb) {

@@ -3,9 +3,11 @@
 #include <cmath>
 
 #include "common/error.h"
+#include "types/bit_string.h"
 #include "types/input_memory.h"
 #include "types/interval.h"
 #include "types/json.h"
+#include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/record.h"
 
@@ -31,7 +33,8 @@ std::optional<CastContext> find_cast_context(Oid source, Oid target) {
   const auto is_cast = [&](Oid from, Oid to) { return source == from && target == to; };
   if (source == target || source == kUnknown ||
       (is_string_type(source) && is_string_type(target)) || is_cast(kChar, kText) ||
-      is_cast(kPgNodeTree, kText) || is_cast(kTime, kInterval) ||
+      is_cast(kPgNodeTree, kText) || is_cast(kTime, kInterval) || is_cast(kCidr, kInet) ||
+      (is_bit_type(source) && is_bit_type(target)) ||
       (is_oid_type(target) && (is_integer_type(source) || source == kOid)) ||
       (is_oid_type(source) && target == kOid) || (source == kRecord && is_row_type(target)) ||
       (is_row_type(source) && target == kRecord)) {
@@ -44,7 +47,7 @@ std::optional<CastContext> find_cast_context(Oid source, Oid target) {
   }
   if (is_string_type(target) || (is_string_type(source) && target == kChar) ||
       (is_oid_type(source) && (target == kInt4 || target == kInt8)) || is_cast(kTimestamp, kTime) ||
-      is_cast(kTimestamptz, kTime) || is_cast(kInterval, kTime) ||
+      is_cast(kTimestamptz, kTime) || is_cast(kInterval, kTime) || is_cast(kInet, kCidr) ||
       (is_json_type(source) && is_json_type(target))) {
     return kAssignment;
   }
@@ -52,7 +55,8 @@ std::optional<CastContext> find_cast_context(Oid source, Oid target) {
     return is_cast(kText, kRegclass) || is_cast(kVarchar, kRegclass) ? kImplicit : kExplicit;
   }
   if (is_cast(kInt4, kBool) || is_cast(kBool, kInt4) || is_cast(kInt4, kChar) ||
-      is_cast(kChar, kInt4) || is_cast(kXid8, kXid) ||
+      is_cast(kChar, kInt4) || is_cast(kXid8, kXid) || is_cast(kBit, kInt4) ||
+      is_cast(kBit, kInt8) || is_cast(kInt4, kBit) || is_cast(kInt8, kBit) ||
       (source == kJsonb && (target == kBool || find_rank(kNumberTypes, target) != 0))) {
     return kExplicit;
   }
@@ -75,6 +79,9 @@ int64_t convert_to_integer(const Value& value, Oid source, Oid target) {
       throw_out_of_range(target);
     }
     return check_integer_range(static_cast<__int128>(std::rint(value.get_float())), target);
+  }
+  if (source == kBit) {
+    return convert_bits_to_integer(value.get_text(), target);
   }
   if (source == kChar) {
     return static_cast<int8_t>(value.get_integer());
@@ -129,6 +136,8 @@ Value convert_to_string(const Value& value, Oid source, Oid target, const Format
   std::string text = format_text(value, source, options);
   if (source == kBpchar) {
     text.resize(remove_padding(text).size());
+  } else if (source == kInet && target != kName) {
+    text = NetworkAddress::from_value(value).format_text(/*has_length=*/true);
   } else if (source == kBool && target != kName) {
     text = value.get_bool() ? "true" : "false";
   }
@@ -160,6 +169,8 @@ Value convert_scalar(const Value& value, Oid source, Oid target, const FormatOpt
       return is_float_type(source)
                  ? parse_numeric(format_text(value, source, {.extra_float_digits = 0}))
                  : make_numeric(value.get_integer());
+    case kCidr:
+      return NetworkAddress::from_value(value).get_network().to_value();
     case kBool:
       return Value::from_bool(value.get_bool());
     case kChar:
@@ -240,6 +251,11 @@ bool is_identity_cast(Type source, Type target) {
     case kText:
     case kVarchar:
       return is_string_type(source.oid) && source.oid != kBpchar;
+    case kBit:
+    case kVarbit:
+      return is_bit_type(source.oid);
+    case kInet:
+      return is_network_type(source.oid);
     case kRecord:
       return is_record_type(source.oid);
     default:
@@ -272,6 +288,11 @@ Value cast_value(const Value& value, Oid source, Type target, CastContext contex
   }
   if (source == kUnknown && target.oid == kInterval) {
     return parse_text(value.get_text(), target, options);  // The typmod can supply the unit.
+  }
+  if (target.oid == kBit && is_integer_type(source)) {
+    check_new_value_size(std::max(target.typmod, 1));
+    return Value::from_text(
+        convert_integer_to_bits(value.get_integer(), std::max(target.typmod, 1)));
   }
   if (source == kRecord && is_row_type(target.oid)) {
     return cast_record(value.get_record(), resolve_row_type(target.oid, options), context, options);

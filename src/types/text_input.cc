@@ -4,12 +4,14 @@
 #include <map>
 
 #include "common/error.h"
+#include "types/bit_string.h"
 #include "types/bytea.h"
 #include "types/cast.h"
 #include "types/identifier.h"
 #include "types/input_memory.h"
 #include "types/interval.h"
 #include "types/json.h"
+#include "types/network_address.h"
 #include "types/numeric.h"
 #include "types/record.h"
 #include "types/typmod.h"
@@ -298,6 +300,12 @@ Value parse_unconstrained_value(std::string_view text, Type full_type,
     case kBytea:
       return Value::from_bytes(text.starts_with("\\x") ? decode_hex(text.substr(2))
                                                        : decode_escape(text));
+    case kBit:
+    case kVarbit:
+      return Value::from_text(parse_bits(text));
+    case kInet:
+    case kCidr:
+      return NetworkAddress::parse_text(text, type).to_value();
     case kUuid:
       return Value::from_bytes(parse_uuid(text));
     case kDate:

@@ -10,6 +10,7 @@
 #include "types/format.h"
 #include "types/input_memory.h"
 #include "types/interval.h"
+#include "types/network_address.h"
 
 namespace walshift::types {
 namespace {
@@ -164,6 +165,10 @@ void append_text(std::string& output, const Value& value, Oid type, const Format
     }
     case kBytea:
       output.append("\\x").append(encode_hex(value.get_bytes()));
+      break;
+    case kInet:
+    case kCidr:
+      output += NetworkAddress::from_value(value).format_text(/*has_length=*/type == kCidr);
       break;
     case kUuid:
       output += encode_hex(value.get_bytes())

@@ -11,13 +11,10 @@
 namespace walshift::types {
 namespace {
 
-constexpr std::string_view kUnsupportedTypeNames[] = {"bit",
-                                                      "box",
+constexpr std::string_view kUnsupportedTypeNames[] = {"box",
                                                       "cid",
-                                                      "cidr",
                                                       "circle",
                                                       "daterange",
-                                                      "inet",
                                                       "int4range",
                                                       "int8range",
                                                       "jsonpath",
@@ -47,7 +44,6 @@ constexpr std::string_view kUnsupportedTypeNames[] = {"bit",
                                                       "tsrange",
                                                       "tstzrange",
                                                       "tsvector",
-                                                      "varbit",
                                                       "xml"};
 
 TypeInfo make_array_type(const TypeInfo& element) {
@@ -107,6 +103,10 @@ std::vector<TypeInfo> make_types() {
       {kRegnamespace, "regnamespace", "regnamespace", 4, Category::kNumeric, 4090},
       {kPgSnapshot, "pg_snapshot", "pg_snapshot", -1, Category::kUser, 5039},
       {kXid8, "xid8", "xid8", 8, Category::kUser, 271},
+      {kBit, "bit", "bit", -1, Category::kBitString, 1561},
+      {kVarbit, "varbit", "bit varying", -1, Category::kBitString, 1563, true},
+      {kInet, "inet", "inet", -1, Category::kNetwork, 1041, true},
+      {kCidr, "cidr", "cidr", -1, Category::kNetwork, 651},
       {kAnyCompatible, "anycompatible", "anycompatible", 4, Category::kPseudo},
       {kAnyCompatibleArray, "anycompatiblearray", "anycompatiblearray", -1, Category::kPseudo},
   };

@@ -26,9 +26,11 @@ inline constexpr Oid kXid = 28;
 inline constexpr Oid kOidVector = 30;
 inline constexpr Oid kJson = 114;
 inline constexpr Oid kPgNodeTree = 194;
+inline constexpr Oid kCidr = 650;
 inline constexpr Oid kFloat4 = 700;
 inline constexpr Oid kFloat8 = 701;
 inline constexpr Oid kUnknown = 705;  // An untyped literal, NULL or parameter.
+inline constexpr Oid kInet = 869;     // See network_address.h.
 inline constexpr Oid kNameArray = 1003;
 inline constexpr Oid kInt2Array = 1005;
 inline constexpr Oid kInt4Array = 1007;
@@ -41,6 +43,8 @@ inline constexpr Oid kTime = 1083;
 inline constexpr Oid kTimestamp = 1114;
 inline constexpr Oid kTimestamptz = 1184;
 inline constexpr Oid kInterval = 1186;
+inline constexpr Oid kBit = 1560;  // A text of 0s and 1s.
+inline constexpr Oid kVarbit = 1562;
 inline constexpr Oid kNumeric = 1700;
 inline constexpr Oid kRegprocedure = 2202;
 inline constexpr Oid kRegclass = 2205;
@@ -81,11 +85,13 @@ enum class Category : char {
   kComposite = 'C',
   kDatetime = 'D',
   kEnum = 'E',
+  kNetwork = 'I',
   kNumeric = 'N',
   kPseudo = 'P',
   kString = 'S',
   kTimespan = 'T',
   kUser = 'U',
+  kBitString = 'V',
   kUnknown = 'X',
   kInternal = 'Z',
 };
@@ -146,6 +152,8 @@ Oid get_array_type(Oid element_type);
 constexpr bool is_integer_type(Oid oid) { return oid == kInt2 || oid == kInt4 || oid == kInt8; }
 constexpr bool is_float_type(Oid oid) { return oid == kFloat4 || oid == kFloat8; }
 constexpr bool is_json_type(Oid oid) { return oid == kJson || oid == kJsonb; }
+constexpr bool is_bit_type(Oid oid) { return oid == kBit || oid == kVarbit; }
+constexpr bool is_network_type(Oid oid) { return oid == kInet || oid == kCidr; }
 constexpr bool is_string_type(Oid oid) {
   return oid == kText || oid == kVarchar || oid == kBpchar || oid == kName;
 }

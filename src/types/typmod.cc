@@ -1,6 +1,7 @@
 #include "types/typmod.h"
 
 #include "common/error.h"
+#include "types/bit_string.h"
 #include "types/cast.h"
 #include "types/datetime.h"
 #include "types/interval.h"
@@ -88,6 +89,9 @@ int32_t make_typmod(Oid type, std::span<const int32_t> modifiers) {
     case kVarchar:
     case kBpchar:
       return get_modifier(0, "length", 1, kMaxStringLength) + kTypmodOffset;
+    case kBit:
+    case kVarbit:
+      return get_modifier(0, "length", 1, 8 * kMaxStringLength);
     case kNumeric:
       return (get_modifier(0, "precision", 1, kMaxNumericPrecision) << 16) +
              (get_modifier(1, "scale", -kMaxNumericPrecision, kMaxNumericPrecision) & 0x7FF) +
@@ -121,6 +125,9 @@ std::string format_typmod(Type type) {
   if (find_interval_field(type)) {
     return fmt::format(" {}", find_field_by_mask(type.typmod >> 16)->name);
   }
+  if (is_bit_type(type.oid)) {
+    return fmt::format("({})", type.typmod);
+  }
   if (type.oid == kNumeric) {
     return fmt::format("({},{})", get_numeric_precision(type.typmod),
                        get_numeric_scale(type.typmod));
@@ -140,6 +147,9 @@ Value apply_typmod(Value value, Type type, CastContext context) {
     case kVarchar:
     case kBpchar:
       return apply_string_length(std::move(value), type, context);
+    case kBit:
+    case kVarbit:
+      return Value::from_text(constrain_bits(value.get_text(), type, context));
     case kNumeric:
       return constrain_numeric(value, get_numeric_precision(type.typmod),
                                get_numeric_scale(type.typmod));

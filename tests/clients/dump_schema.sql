@@ -79,3 +79,13 @@ CREATE CONSTRAINT TRIGGER late AFTER DELETE ON a_parcel INITIALLY DEFERRED FOR E
 ALTER TABLE a_parcel ENABLE REPLICA TRIGGER late;
 COMMENT ON TRIGGER "Mark" ON a_parcel IS 'not again in a restore';
 INSERT INTO a_parcel DEFAULT VALUES;
+
+CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY);
+CREATE TABLE leases (id serial, address inet DEFAULT '10.0.0.1/8', network cidr,
+  mask bit(3) DEFAULT B'101', flags varbit, EXCLUDE (address WITH =) WHERE (id > 0));
+CREATE INDEX ON leases USING hash (network);
+ALTER TABLE leases ENABLE ROW LEVEL SECURITY;
+INSERT INTO leases (network, flags) VALUES ('2001:db8::/32', '01');
+CREATE TABLE documents (body jsonb, tags text[]);
+CREATE INDEX ON documents USING gin (body jsonb_path_ops) WHERE tags IS NULL;
+CREATE INDEX ON documents USING gin (tags);

@@ -46,16 +46,15 @@ def test_outcomes_equal_postgres(connection, postgres, name):
     "CREATE VIEW child AS TABLE parent; SELECT * FROM child FOR UPDATE",
     "CREATE TABLE child (a int UNIQUE DEFERRABLE)",
     "CREATE TABLE child (a int, UNIQUE (a) INITIALLY DEFERRED)",
-    "CREATE TABLE child (a int, EXCLUDE (a WITH =))",
+    "CREATE TABLE child (a int, EXCLUDE USING gist (a WITH =))",
     "CREATE EXTENSION pgcrypto; SELECT gen_salt('bf')",
     "CREATE EXTENSION pgcrypto; CREATE VIEW child AS SELECT gen_random_bytes(1);"
     " DROP EXTENSION pgcrypto CASCADE",
     'CREATE TABLE child (a text COLLATE "en_US")',
-    "CREATE TABLE child (LIKE parent)",
     "CREATE TABLE child () INHERITS (parent)",
     "CREATE TABLE child (a int) PARTITION BY HASH (a)",
-    "CREATE INDEX ON parent USING gin (a)",
-    "ALTER TABLE parent ENABLE ROW LEVEL SECURITY",
+    "CREATE INDEX ON parent USING gist (a)",
+    "ALTER TABLE parent FORCE ROW LEVEL SECURITY",
 ])
 def test_unsupported_clause_is_refused(connection, statement):
     connection.execute("CREATE TABLE IF NOT EXISTS parent (a int PRIMARY KEY)")
@@ -69,9 +68,7 @@ def test_unsupported_clause_is_refused(connection, statement):
     ("CREATE DOMAIN", "{} d AS int"),
     ("CREATE DATABASE", "{} d"),
     ("CREATE AGGREGATE", "{} a(int) (sfunc = f, stype = int)"),
-    ("LISTEN", "{} channel"),
     ("PARTITION BY", "CREATE TABLE child (a int) {} RANGE (a)"),
-    ("RENAME VALUE", "ALTER TYPE t {} 'a' TO 'b'"),
     ("SERIALIZABLE", "BEGIN ISOLATION LEVEL {}; CREATE TABLE t ()"),
     ("PREPARE TRANSACTION", "BEGIN; {} 'x'"),
     ("COMMIT PREPARED", "{} 'x'"),

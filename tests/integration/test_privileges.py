@@ -61,13 +61,14 @@ WALSHIFT_CALLS = {
 # What every role may use, as in PostgreSQL.
 PUBLIC_NODE_TYPES = {"ClosePortalStmt", "ConstraintsSetStmt", "DeallocateStmt", "DiscardStmt",
                      "DoStmt", "FetchStmt", "PrepareStmt", "TransactionStmt", "UnlistenStmt",
-                     "VacuumStmt"}
+                     "ListenStmt", "NotifyStmt", "VacuumStmt"}
 PUBLIC_VOLATILE_FUNCTIONS = re.compile(r"""
     clock_timestamp | gen_random_uuid | random | pg_sleep | pg_(try_)?advisory_\w+
     | pg_(current|last)_wal_\w*lsn | pg_(database|indexes|relation|table|total_relation)_size
     | pg_export_snapshot | pg_is_in_recovery | pg_logical_emit_message | walshift_next_node_id
     | walshift_cluster_version | pg_blocking_pids | pg_control_(checkpoint|system)
     | pg_get_sequence_data | pg_sequence_last_value | pg_last_xact_replay_timestamp
+    | pg_notify | pg_notification_queue_usage
     | gen_random_bytes | pg_available_extensions | uuid_generate_\w+
     | pg_log_standby_snapshot | pg_stat_get_(activity|progress_info) | pg_stat_statements
     """, re.VERBOSE)

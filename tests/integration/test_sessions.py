@@ -74,7 +74,6 @@ def test_invalid_message_ends_only_its_session(shared_node, connection, message)
     "SET standard_conforming_strings = off",
     "SET bytea_output = escape",
     "CREATE ROLE other CREATEDB",
-    "LISTEN a",
     "SELECT width_bucket(1, 0, 10, 5)",
 ])
 def test_unsupported_statement_is_refused(connection, statement):

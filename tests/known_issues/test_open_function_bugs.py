@@ -35,13 +35,3 @@ def test_parameter_default_follows_a_rename(connection, rename, sql_state):
             ALTER {rename}""")
         actual_state = capture_sql_state(connection, "SELECT echo()")
     check_result(actual_state, SUCCESS, known_failure=sql_state)
-
-
-@mark_open_bug("stored-call-ignores-better-overload")
-def test_default_calls_the_overload_that_matches_best(connection):
-    with connection.transaction(force_rollback=True):
-        connection.execute("""
-            CREATE FUNCTION sqrt(int) RETURNS int LANGUAGE sql AS 'SELECT 0';
-            CREATE TABLE roots (root int DEFAULT sqrt(4))""")
-        row = connection.execute("INSERT INTO roots DEFAULT VALUES RETURNING root").fetchone()
-    check_result(row, (0,), known_failure=(2,))

@@ -1,6 +1,7 @@
 #include "server/relay/session_state.h"
 
 #include "node/node.h"
+#include "server/session/channel_listener.h"
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 
@@ -12,6 +13,8 @@ constexpr char kSettingsKey = 's';
 constexpr char kSequencesKey = 'q';
 constexpr char kStatementKey = 'p';
 constexpr char kModesKey = 't';
+constexpr char kChannelsKey = 'l';
+constexpr char kNotifiedLsnKey = 'n';
 
 constexpr std::string_view kUnknownModes = "?";
 
@@ -77,6 +80,14 @@ gateway::SessionState VariableExporter::take_changes() {
   }
   settings_version_ = session_.get_settings().get_version();
   sequence_version_ = session_.get_sequence_version();
+  if (const ChannelListener* listener = session_.find_listener()) [[unlikely]] {
+    if (std::exchange(channels_version_, listener->get_version()) != listener->get_version()) {
+      state[{kChannelsKey}] = listener->export_channels();
+    }
+    if (std::exchange(notified_lsn_, listener->get_sent_lsn()) != listener->get_sent_lsn()) {
+      ByteWriter(state[{kNotifiedLsnKey}]).write_fixed(notified_lsn_);
+    }
+  }
   // The modes outlast their block, so that the next block with the same modes sends nothing.
   if (const TransactionBlock& block = session_.get_transaction_block(); block.is_explicit()) {
     if (std::optional<TransactionModes> modes = block.find_chained_modes();
@@ -108,7 +119,12 @@ std::optional<TransactionModes> import_state(Session& session, const gateway::Se
       session.get_statements().import_statement(key.substr(1), value, find_utility);
     } else if (key.starts_with(kModesKey)) {
       modes = value == kUnknownModes ? std::nullopt : std::optional(decode_modes(value));
-    } else {
+    } else if (key.starts_with(kChannelsKey)) {
+      const auto lsn = state.find({kNotifiedLsnKey});
+      session.get_listener().import_channels(
+          value, lsn == state.end() ? kInvalidLsn
+                                    : protocol::MessageReader(lsn->second).read_fixed<Lsn>());
+    } else if (!key.starts_with(kNotifiedLsnKey)) {
       throw Error(sql_state::kProtocolViolation, "session state has the unknown key \"{}\"", key);
     }
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);

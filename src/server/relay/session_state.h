@@ -27,6 +27,8 @@ class VariableExporter {
   Session& session_;
   uint64_t settings_version_ = 0;
   uint64_t sequence_version_ = 0;
+  uint64_t channels_version_ = 0;
+  Lsn notified_lsn_ = kInvalidLsn;
   bool has_exported_modes_ = false;
   std::optional<TransactionModes> modes_;
   std::string settings_;

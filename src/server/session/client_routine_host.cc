@@ -1,5 +1,6 @@
 #include "server/session/client_routine_host.h"
 
+#include "server/session/channel_listener.h"
 #include "server/session/session.h"
 #include "server/settings/set_syntax.h"
 #include "sql/access/privileges.h"
@@ -87,6 +88,10 @@ sql::NestedCursor ClientRoutineHost::execute_utility(const sql::Statement& state
     session_.assign_setting(name, get_assigned_text(session_, root),
                             root["is_local"].get_boolean());
     return {.cursor = std::make_unique<sql::MaterializedCursor>("SET")};
+  }
+  if (root.has_type("ListenStmt") || root.has_type("UnlistenStmt")) {
+    return {.cursor = std::make_unique<sql::MaterializedCursor>(
+                execute_listen_statement(session_, root))};
   }
   if (!root.has_type("VariableShowStmt") || name == "all") {
     return RoutineHost::execute_utility(statement);

@@ -9,6 +9,7 @@
 #include "sql/access/privileges.h"
 #include "sql/executor/stored_cursor.h"
 #include "sql/parser/query_normalization.h"
+#include "sql/parser/unread_fields.h"
 #include "transaction/database.h"
 #include "types/text.h"
 
@@ -305,12 +306,17 @@ CursorPtr PreparedStatement::open_cursor(Session& session, types::Row parameters
     const std::optional<ResultColumns> columns = utility_->describe(session, *root_);
     sql::check_same_columns(columns ? &*columns : nullptr, find_result_columns());
   }
-  if (utility_query_) {
-    return utility_->execute_with_query(
-        session, *root_, std::make_shared<Portal>(utility_query_, std::move(parameters)));
+  CursorPtr result =
+      utility_query_
+          ? utility_->execute_with_query(
+                session, *root_, std::make_shared<Portal>(utility_query_, std::move(parameters)))
+      : utility_->execute != nullptr ? utility_->execute(session, utility_statement_.root)
+                                     : utility_->execute_with_text(session, utility_statement_);
+  // An error must not follow a commit.
+  if (!is_transaction_control_) {
+    reject_unread_fields(*root_);
   }
-  return utility_->execute != nullptr ? utility_->execute(session, utility_statement_.root)
-                                      : utility_->execute_with_text(session, utility_statement_);
+  return result;
 }
 
 void write_result_description(std::string& output, const ResultColumns* columns,

@@ -5,6 +5,7 @@
 #include "common/activity_counters.h"
 #include "common/log.h"
 #include "node/node.h"
+#include "server/session/channel_listener.h"
 #include "server/session/client_routine_host.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/queued_output.h"
@@ -177,6 +178,13 @@ void Session::record_slot_name(std::string_view slot_name) {
   if (find_slot_scope(get_node(), slot_name) == slot::Scope::kLocal) {
     record_local_slot();
   }
+}
+
+ChannelListener& Session::get_listener() {
+  if (listener_ == nullptr) {
+    listener_ = std::make_unique<ChannelListener>(*this);
+  }
+  return *listener_;
 }
 
 bool Session::can_move() const {
@@ -527,6 +535,9 @@ void Session::send_ready_for_query() {
   }
   if (status_.may_hold_advisory_locks && state == SessionState::kIdle) [[unlikely]] {
     status_.may_hold_advisory_locks = transaction_block_.has_session_locks();
+  }
+  if (listener_ != nullptr && state == SessionState::kIdle && listener_->is_listening()) {
+    listener_->write_notifications();
   }
   const bool has_advances = deferred_advances_ != nullptr && deferred_advances_->prepare_advances();
   status_.state.store(state, std::memory_order_relaxed);

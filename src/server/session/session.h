@@ -27,6 +27,7 @@ struct SlotUser;
 
 namespace walshift::server {
 
+class ChannelListener;
 class DeferredAdvances;
 class RelayService;
 class SubscriptionService;
@@ -125,6 +126,8 @@ class Session final : public sql::SessionContext {
   node::SlotUser get_slot_user() const;
   DeferredAdvances& get_deferred_advances();
   DeferredAdvances* find_deferred_advances() { return deferred_advances_.get(); }
+  ChannelListener& get_listener();
+  ChannelListener* find_listener() { return listener_.get(); }
 
   // Null for a direct session. `relay` must outlive the session's last message.
   SessionRelay* get_relay() const { return relay_; }
@@ -288,6 +291,7 @@ class Session final : public sql::SessionContext {
   std::shared_ptr<const void> held_object_;
   std::unique_ptr<DeferredAdvances> deferred_advances_;  // Null until its first use.
   std::unique_ptr<sql::RoutineRunner> routine_runner_;   // Likewise.
+  std::unique_ptr<ChannelListener> listener_;            // Likewise.
 };
 
 // Returns the pg_lsn that clients know the WAL position `lsn` by (wal/lsn_jumps.h).

@@ -4,6 +4,7 @@
 
 #include "common/activity_counters.h"
 #include "node/node.h"
+#include "server/session/channel_listener.h"
 #include "server/session/deferred_advances.h"
 #include "server/session/session.h"
 #include "server/session/time_accounting.h"
@@ -21,6 +22,11 @@ void undo_slot_advances(Session& session, uint64_t remaining_write_count) {
   if (DeferredAdvances* advances = session.find_deferred_advances()) {
     advances->on_rollback(remaining_write_count);
   }
+}
+
+size_t count_listen_commands(Session& session) {
+  const ChannelListener* listener = session.find_listener();
+  return listener != nullptr ? listener->get_command_count() : 0;
 }
 
 }  // namespace
@@ -196,6 +202,12 @@ void TransactionBlock::commit() {
     session_.wait_for_lease();  // Its locks have excluded no session of a later primary.
   }
   SessionRelay* relay = has_writes ? session_.get_relay() : nullptr;
+  if (count_listen_commands(session_) > 0) [[unlikely]] {
+    session_.get_listener().prepare_commit();
+    if (relay != nullptr) {
+      relay->announce_side_effect();  // A commit tag does not describe a change of the channels.
+    }
+  }
   if (relay != nullptr && !transaction_->try_set_session_tag(relay->make_commit_tag())) {
     relay->announce_side_effect();
   }
@@ -226,6 +238,9 @@ void TransactionBlock::end_transaction(bool is_committed) {
     undo_slot_advances(session_, 0);
   } else if (DeferredAdvances* advances = session_.find_deferred_advances()) {
     advances->on_commit();
+  }
+  if (ChannelListener* listener = session_.find_listener()) [[unlikely]] {
+    listener->end_transaction(is_committed);
   }
   transaction_->rollback();  // It can wait, and list_hot_memory then reads the transaction.
   transaction_.reset();
@@ -275,10 +290,11 @@ void TransactionBlock::create_savepoint(std::string name) {
                                     2 * sizeof(NamedSavepoint) + name.size() +
                                         session_.get_settings().get_overrides().get_memory_size(),
                                     "a savepoint");
-  savepoints_.push_back(
-      {std::move(name), get_transaction().create_savepoint(),
-       session_.get_settings().get_overrides(), session_.get_statements().get_added_portal_count(),
-       get_options().is_read_only, session_.get_deferred_checks().modes, std::move(charge)});
+  savepoints_.push_back({std::move(name), get_transaction().create_savepoint(),
+                         session_.get_settings().get_overrides(),
+                         session_.get_statements().get_added_portal_count(),
+                         get_options().is_read_only, session_.get_deferred_checks().modes,
+                         std::move(charge), count_listen_commands(session_)});
 }
 
 size_t TransactionBlock::find_savepoint_index(std::string_view name) const {
@@ -322,6 +338,9 @@ void TransactionBlock::rollback_to_last_savepoint() {
   transaction_->rollback_to_savepoint(target.savepoint);
   transaction_->restore_read_only(target.is_read_only);
   session_.get_deferred_checks().modes = target.constraint_modes;
+  if (ChannelListener* listener = session_.find_listener()) {
+    listener->truncate_commands(target.listen_command_count);
+  }
   session_.get_settings().set_overrides(target.setting_overrides);
   session_.apply_settings();
 }

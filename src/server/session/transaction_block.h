@@ -110,6 +110,7 @@ class TransactionBlock {
     bool is_read_only;
     sql::ConstraintModes constraint_modes;
     SessionMemory::Charge charge;
+    size_t listen_command_count;
   };
 
   transaction::TransactionOptions get_options() const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "server/settings/setting_definitions.h"
+#include "sql/parser/unread_fields.h"
 #include "types/format.h"
 #include "types/identifier.h"
 #include "types/interval.h"
@@ -12,6 +13,7 @@ namespace {
 
 // Returns the hours of SET TIME ZONE INTERVAL.
 std::string format_zone_offset(const sql::Node& cast) {
+  mark_fields_read(cast["typeName"]);  // The grammar permits only interval.
   std::vector<int32_t> modifiers;
   // The only field range that the grammar permits is HOUR TO MINUTE, which reads as its last field.
   if (const sql::Node& fields = cast["typeName"]["typmods"]; fields.size() == 1) {

@@ -190,7 +190,7 @@ constexpr SettingDefinition kDefinitions[] = {
     {"max_index_keys", kInternal, kInteger, "32", "Maximum columns of an index."},
     {"password_encryption", kUser, kEnum, "scram-sha-256", "Algorithm for stored passwords.",
      "scram-sha-256|md5"},
-    {"row_security", kUser, kBoolean, "on", "No effect: tables have no policies."},
+    {"row_security", kUser, kBoolean, "on", "If off, hidden rows are an error."},
     {"server_encoding", kInternal, kString, "UTF8", "Encoding of the database."},
     {"server_version", kInternal, kString, "18.0", "Compatible PostgreSQL version."},
     {"server_version_num", kInternal, kInteger, "180000", "server_version as an integer."},

@@ -98,7 +98,7 @@ void TableApplier::choose_index() {
     const size_t column_count =
         std::ranges::find_if_not(index->columns, is_identity) - index->columns.begin();
     const bool is_key = index->is_unique && column_count == index->columns.size();
-    if (index->is_valid && index->predicate.empty() &&
+    if (index->is_valid && index->predicate.empty() && !index->is_inverted() &&
         (is_key || column_count > range_.equal_values.size())) {
       range_ = {.index = index, .equal_values = types::Row(column_count)};
       if (is_key) {

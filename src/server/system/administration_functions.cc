@@ -4,6 +4,7 @@
 #include "common/log.h"
 #include "common/mutex.h"
 #include "node/node.h"
+#include "server/session/channel_listener.h"
 #include "server/session/node_settings.h"
 #include "server/session/session.h"
 #include "server/system/administration.h"
@@ -207,6 +208,16 @@ Value export_snapshot(const FunctionCall& call) {
   return Value::from_text(call.session.get_transaction().get_visibility().export_snapshot());
 }
 
+sql::RowGenerator list_listening_channels(const sql::FunctionCall& call) {
+  std::vector<types::Row> rows;
+  if (const ChannelListener* listener = get_session(call.session).find_listener()) {
+    for (const std::string& channel : listener->get_channels()) {
+      rows.push_back({types::Value::from_text(channel)});
+    }
+  }
+  return sql::make_row_generator(std::move(rows));
+}
+
 }  // namespace
 
 WallTime get_server_start_time() {
@@ -249,6 +260,10 @@ void register_administration_functions(sql::FunctionRegistry& functions) {
   functions.add_scalar("pg_reload_conf", {}, types::kBool, reload_configuration, kVolatile);
   functions.add_scalar("pg_export_snapshot", {}, types::kText, export_snapshot, kVolatile);
   register_advisory_lock_functions(functions);
+  functions.add_function({.name = "pg_listening_channels",
+                          .result_type = types::kText,
+                          .volatility = sql::Volatility::kStable,
+                          .generate = list_listening_channels});
   register_snapshot_functions(functions);
   if constexpr (injection::kEnabled) {
     register_injection_functions(functions);

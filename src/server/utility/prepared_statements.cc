@@ -1,7 +1,6 @@
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "sql/binder/binder.h"
-#include "sql/binder/routine_binder.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/lexer.h"
@@ -22,7 +21,6 @@ types::Value evaluate_argument(Session& session, const sql::Node& argument, size
   const catalog::Column column{.name = fmt::format("${}", index + 1), .type = type};
   const sql::BindEnvironment environment = make_bind_environment(session);
   sql::StandaloneExpression bound = bind_default_expression(argument, column, environment);
-  reject_preceding_overloads(argument, environment);
   sql::ddl::check_routine_schemas(bound, session);
   return sql::StandaloneEvaluator(std::move(bound), session).evaluate_row();
 }

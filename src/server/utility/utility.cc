@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/node.h"
+#include "server/session/channel_listener.h"
 #include "server/session/session.h"
 #include "server/subscription/statements.h"
 #include "sql/parser/wait_statement.h"
@@ -29,6 +30,9 @@ CursorPtr execute_discard(Session& session, const NodePtr& statement) {
     session.get_statements().close_all_portals();
     session.get_statements().remove_named_statements();
     session.get_transaction_block().get_advisory_locks().release_session_locks();
+    if (ChannelListener* listener = session.find_listener()) {
+      listener->add_command(/*is_listen=*/false, "");
+    }
     reset_all_settings(session);
     session.assign_setting("role", std::nullopt, /*is_local=*/false);
   }
@@ -38,9 +42,8 @@ CursorPtr execute_discard(Session& session, const NodePtr& statement) {
   return make_result(std::move(command));
 }
 
-// Connection pools send UNLISTEN to reset a session. LISTEN is refused, so there is no channel.
-CursorPtr execute_unlisten(Session& /*session*/, const NodePtr& /*statement*/) {
-  return make_result("UNLISTEN");
+CursorPtr execute_listen(Session& session, const NodePtr& statement) {
+  return make_result(execute_listen_statement(session, *statement));
 }
 
 CursorPtr execute_subscription(Session& session, const NodePtr& statement) {
@@ -59,9 +62,10 @@ constexpr Utility kUtilities[] = {
     {"DiscardStmt", execute_discard},
     {"ExecuteStmt", execute_prepared, describe_prepared},
     {"FetchStmt", execute_fetch, describe_fetch},
+    {"ListenStmt", execute_listen},
     {.node_type = "PrepareStmt", .execute_with_text = execute_prepare},
     {"TransactionStmt", execute_transaction_statement},
-    {"UnlistenStmt", execute_unlisten},
+    {"UnlistenStmt", execute_listen},
     {"VariableSetStmt", execute_set},
     {"VariableShowStmt", execute_show, describe_show},
     {sql::kWaitStatementType, execute_wait, describe_wait},

@@ -7,6 +7,7 @@
 #include "sql/binder/parameter_names.h"
 #include "sql/binder/query_binder.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/unread_fields.h"
 #include "sql/virtual_table.h"
 
 namespace walshift::sql {
@@ -39,6 +40,7 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
       throw_indeterminate_parameter(index);
     }
   }
+  reject_unread_fields(statement);
   result.parameter_types = std::move(state.parameter_types);
   result.variable_types = std::move(state.variable_types);
   result.tables = std::move(state.tables);
@@ -48,6 +50,7 @@ BoundStatement bind_statement(const Node& statement, const BindEnvironment& envi
   result.needs_literals = state.needs_literals;
   result.literal_zone = state.literal_zone;
   result.literal_style = state.literal_style;
+  result.secured_references = std::move(state.secured_references);
   result.enclosing_view_oids = std::move(state.enclosing_view_oids);
   return result;
 }

@@ -33,6 +33,8 @@ struct BindEnvironment {
   // For literals. Without `time_zone`, one that the default style reads differently gets 0A000.
   types::DatetimeStyle datetime_style;
   bool uses_unicode_rules = catalog.has_unicode_rules();  // For the default collation.
+  // Decides about row-level security. It must be set if the statement is executed.
+  SessionContext* session = nullptr;
 };
 
 // Binds a SelectStmt, InsertStmt, UpdateStmt or DeleteStmt. The type of a parameter is inferred if

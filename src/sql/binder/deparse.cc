@@ -10,6 +10,7 @@
 #include "sql/binder/column_name.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/stack_guard.h"
+#include "types/bit_string.h"
 #include "types/identifier.h"
 
 namespace walshift::sql {
@@ -26,8 +27,9 @@ std::string format_qualified_name(const Node& names) {
 // Writes parentheses around every operator, so that precedence never matters.
 class Deparser {
  public:
-  Deparser(const BindEnvironment& environment, const Renaming& renaming)
-      : environment_(environment), renaming_(renaming) {}
+  Deparser(const BindEnvironment& environment, const Renaming& renaming,
+           const catalog::Table* table)
+      : environment_(environment), renaming_(renaming), table_(table) {}
 
   std::string format_node(const Node& node) const {
     using Self = Deparser;
@@ -97,7 +99,7 @@ class Deparser {
 
   std::string format_constant(const Node& node) const {
     if (node["bsval"]) {
-      throw_unsupported("a bit string constant");
+      return fmt::format("'{}'::\"bit\"", types::parse_bits(node["bsval"]["bsval"].get_string()));
     }
     return node["ival"]      ? std::to_string(node["ival"]["ival"].get_integer())
            : node["fval"]    ? node["fval"]["fval"].get_string()
@@ -199,14 +201,8 @@ class Deparser {
       arguments.back() = "VARIADIC " + arguments.back();
     }
     const Node& names = node["funcname"];
-    if (names.size() == 1 && renaming_.old_column_name.empty() &&
-        renaming_.new_catalog == nullptr &&
-        renaming_.added_casts == nullptr) {  // Otherwise the text was already stored.
-      reject_preceding_overloads(names.at(0).get_string(), environment_);
-    }
     const catalog::Schema* schema =
-        names.size() == 1 ? find_stored_function_schema(names.at(0).get_string(), environment_)
-                          : nullptr;
+        names.size() == 1 ? find_called_schema(node, table_, environment_) : nullptr;
     return fmt::format("{}{}({})",
                        schema != nullptr ? types::quote_identifier(schema->name) + '.' : "",
                        format_qualified_name(names), fmt::join(arguments, ", "));
@@ -236,6 +232,7 @@ class Deparser {
 
   const BindEnvironment& environment_;
   const Renaming renaming_;
+  const catalog::Table* const table_;
   StackGuard stack_guard_;
 };
 
@@ -243,7 +240,12 @@ class Deparser {
 
 std::string deparse_expression(const Node& expression, const BindEnvironment& environment,
                                const Renaming& renaming) {
-  return Deparser(environment, renaming).format_node(expression);
+  return Deparser(environment, renaming, nullptr).format_node(expression);
+}
+
+std::string deparse_definition(const Node& expression, const catalog::Table& table,
+                               const BindEnvironment& environment, const Renaming& renaming) {
+  return Deparser(environment, renaming, &table).format_node(expression);
 }
 
 std::string deparse_order(types::KeyOrder order) {

@@ -21,6 +21,11 @@ struct Renaming {
 std::string deparse_expression(const Node& expression, const BindEnvironment& environment,
                                const Renaming& renaming = {});
 
+// Likewise for a statement's new `expression` over the columns of `table`. Each call gets the
+// schema of the user-defined function that a query would choose.
+std::string deparse_definition(const Node& expression, const catalog::Table& table,
+                               const BindEnvironment& environment, const Renaming& renaming = {});
+
 // Returns what follows a sort key, such as " DESC NULLS LAST", without the defaults.
 std::string deparse_order(types::KeyOrder order);
 

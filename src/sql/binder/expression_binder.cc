@@ -45,7 +45,8 @@ Expression bind_constant(const Node& node, Scope& scope) {
     return make_constant(types::kNumeric, std::move(number));
   }
   if (node["bsval"]) {
-    throw_unsupported("a bit string constant");
+    return make_constant(types::kBit,
+                         types::parse_text(node["bsval"]["bsval"].get_string(), types::kBit));
   }
   return make_constant(types::kUnknown);
 }

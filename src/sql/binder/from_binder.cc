@@ -163,6 +163,14 @@ std::optional<FromItem> find_catalog_relation(const Node& node, ScopeRelation& r
   } else {
     relation.columns = allocate_table_row(*item.table, item.variables, scope);
     item.indexes = bind_indexes(*item.table, relation.columns, state);
+    if (item.table->has_row_security && environment.session != nullptr) {
+      SecuredReference& reference =
+          state.secured_references.emplace_back(item.table->oid, state.enclosing_view_oids.back());
+      reference.is_hidden = hides_rows(*environment.session, reference);
+      if (reference.is_hidden) {
+        item = add_barrier(std::move(item), make_boolean(false));
+      }
+    }
   }
   for (size_t index = 0; index < relation.columns.size() && !relation.not_null_column_index;
        ++index) {

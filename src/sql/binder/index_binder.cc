@@ -163,8 +163,8 @@ std::vector<Oid> infer_arbiter_indexes(const Node& inference, const catalog::Tab
   };
   std::vector<Oid> oids;
   for (const catalog::Index* index : table.list_indexes()) {
-    if (index->is_unique &&
-        (!inference || (index->is_valid && is_match(bind_index(table, *index, scope))))) {
+    if (index->is_unique && (!inference || (index->is_valid && !index->is_exclusion &&
+                                            is_match(bind_index(table, *index, scope))))) {
       oids.push_back(index->oid);
     }
   }

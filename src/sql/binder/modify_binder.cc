@@ -55,8 +55,10 @@ void check_not_generated_always(const Column& column) {
 ModifyTarget bind_target(const Node& node, Scope& scope) {
   ModifyTarget target{.common_tables = bind_with_clause(node["withClause"], scope)};
   const Node& relation = node["relation"];
-  const FromItem item =
+  const FromItem source =
       bind_with_position(relation, [&] { return bind_catalog_relation(relation, scope); });
+  // For a table whose rows are hidden, bind_target_condition selects none.
+  const FromItem& item = source.kind == FromKind::kBarrier ? source.children[0] : source;
   if (scope.relations.back().is_view) {
     throw_unsupported(fmt::format("modification of view \"{}\"", relation["relname"].get_string()));
   }
@@ -75,6 +77,17 @@ std::optional<FromItem> bind_joined_relations(const Node& list, Scope& scope) {
   std::optional<FromItem> from = bind_from_clause(list, scope);
   scope.relations[0].is_referenceable = true;
   return from;
+}
+
+std::optional<Expression> bind_target_condition(const Node& node, const ModifyTarget& target,
+                                                Scope& scope) {
+  std::optional<Expression> condition = bind_clause(node["whereClause"], {"WHERE"}, scope);
+  const bool is_hidden =
+      std::ranges::any_of(scope.state.secured_references, [&](const SecuredReference& each) {
+        return each.table_oid == target.table->oid && each.view_oid == kInvalidOid &&
+               each.is_hidden;
+      });
+  return is_hidden ? make_boolean(false) : std::move(condition);
 }
 
 // Allocates the new row, binds the generated columns and checks on it, and makes the target's name
@@ -341,6 +354,10 @@ OnConflict bind_on_conflict(const Node& node, const Table& table, Scope& scope) 
     throw Error(sql_state::kSyntaxError,
                 "ON CONFLICT DO UPDATE requires inference specification or constraint name");
   }
+  if (table.find_index(result.arbiter_index_oids[0])->is_exclusion) {
+    throw Error(sql_state::kWrongObjectType,
+                "ON CONFLICT DO UPDATE not supported with exclusion constraints");
+  }
   const ScopedValue hidden_names(scope.first_conflicting_relation, scope.relations.size());
   scope.add_relation(
       {.name = "excluded", .columns = allocate_table_row(table, result.excluded_row, scope)});
@@ -350,6 +367,21 @@ OnConflict bind_on_conflict(const Node& node, const Table& table, Scope& scope) 
   return result;
 }
 
+bool has_xmax_reference(const Node& node) {
+  return node.has_type("ColumnRef") ? node["fields"].get_strings().back() == "xmax"
+                                    : std::ranges::any_of(node, has_xmax_reference);
+}
+
+// Applications tell an inserted row from an updated one by xmax = 0.
+void add_xmax_column(Insert& insert, Scope& scope) {
+  Expression xmax = make_constant(types::kXid, types::Value::from_integer(0));
+  if (insert.on_conflict && !insert.on_conflict->assignments.empty()) {
+    xmax = allocate_variable_for(xmax, scope);
+    insert.on_conflict->xmax_variable = xmax.index;
+  }
+  scope.relations[0].system_columns.push_back({std::move(xmax), "xmax"});
+}
+
 Insert bind_insert(const Node& node, Scope& scope) {
   Insert insert{bind_target(node, scope)};
   bind_insert_rows(node, insert, scope);
@@ -357,13 +389,16 @@ Insert bind_insert(const Node& node, Scope& scope) {
     insert.on_conflict = bind_on_conflict(node["onConflictClause"], *insert.target.table, scope);
   }
   bind_new_row(insert.target, nullptr, scope);
+  if (has_xmax_reference(node["returningList"])) {
+    add_xmax_column(insert, scope);
+  }
   bind_returning(node, insert.target, scope);
   return insert;
 }
 
 Update bind_update(const Node& node, Scope& scope) {
-  Update update{bind_target(node, scope), bind_joined_relations(node["fromClause"], scope),
-                bind_clause(node["whereClause"], {"WHERE"}, scope)};
+  Update update{bind_target(node, scope), bind_joined_relations(node["fromClause"], scope)};
+  update.where = bind_target_condition(node, update.target, scope);
   update.assignments = bind_assignments(node["targetList"], *update.target.table, scope);
   bind_new_row(update.target, &update.assignments, scope);
   bind_returning(node, update.target, scope);
@@ -371,8 +406,8 @@ Update bind_update(const Node& node, Scope& scope) {
 }
 
 Delete bind_delete(const Node& node, Scope& scope) {
-  Delete deletion{bind_target(node, scope), bind_joined_relations(node["usingClause"], scope),
-                  bind_clause(node["whereClause"], {"WHERE"}, scope)};
+  Delete deletion{bind_target(node, scope), bind_joined_relations(node["usingClause"], scope)};
+  deletion.where = bind_target_condition(node, deletion.target, scope);
   bind_returning(node, deletion.target, scope);
   return deletion;
 }

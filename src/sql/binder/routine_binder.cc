@@ -4,6 +4,7 @@
 #include "sql/binder/expression_binder.h"
 #include "sql/binder/expression_builder.h"
 #include "sql/binder/modify_binder.h"
+#include "sql/binder/query_binder.h"
 #include "sql/binder/record.h"
 #include "sql/binder/view_binder.h"
 #include "sql/functions/compiled_routine.h"
@@ -28,6 +29,37 @@ std::span<const std::string> list_preceding_schemas(const std::string& name,
   }
   const auto position = std::ranges::find(path, "pg_catalog");
   return {path.begin(), position != path.end() ? position : path.begin()};
+}
+
+// For a call that can only mean the built-in function `name`. Throws 0A000 if the search path puts
+// a user-defined function of that name first.
+void reject_preceding_overloads(const std::string& name, const BindEnvironment& environment) {
+  if (!environment.catalog.has_routines() || !has_built_in_function(name, environment)) {
+    return;
+  }
+  for (const std::string& schema_name : list_preceding_schemas(name, environment)) {
+    if (const catalog::Schema* schema = environment.catalog.find_schema(schema_name);
+        schema != nullptr && !environment.catalog.find_overloads(schema->oid, name).empty()) {
+      throw Error(sql_state::kFeatureNotSupported,
+                  "choosing between function {}.{} and the built-in one is not supported here",
+                  schema_name, name)
+          .with_hint("Qualify the function's name with its schema.");
+    }
+  }
+}
+
+const catalog::Schema* find_stored_function_schema(const std::string& name,
+                                                   const BindEnvironment& environment) {
+  if (!environment.catalog.has_routines() || has_built_in_function(name, environment)) {
+    return nullptr;
+  }
+  for (const std::string& schema_name : environment.search_path) {
+    if (const catalog::Schema* schema = environment.catalog.find_schema(schema_name);
+        schema != nullptr && !environment.catalog.find_overloads(schema->oid, name).empty()) {
+      return schema;
+    }
+  }
+  return nullptr;
 }
 
 void add_overloads(std::span<const catalog::RoutinePtr> routines, const Node& call,
@@ -90,7 +122,7 @@ UserOverloads find_user_overloads(const Node& call, const Scope& scope) {
   if (!catalog.has_routines()) {
     return overloads;
   }
-  const bool is_stored = state.is_stored_expression || !scope.clause.allows_subqueries;
+  const bool is_stored = state.is_stored_expression || call.is_stored();
   if (!is_stored && !state.expanding_views.empty()) {
     for (const catalog::ViewSource& source : state.expanding_views.back()->view_sources) {
       if (source.is_routine && source.position == call.get_position()) {
@@ -175,42 +207,27 @@ Expression make_routine_call(const Node& call, ResolvedFunction resolved,
   return result;
 }
 
-void reject_preceding_overloads(const std::string& name, const BindEnvironment& environment) {
-  if (!environment.catalog.has_routines() || !has_built_in_function(name, environment)) {
-    return;
+const catalog::Schema* find_called_schema(const Node& call, const catalog::Table* table,
+                                          const BindEnvironment& environment) {
+  const std::string& name = call["funcname"].at(0).get_string();
+  BindState state{.environment = environment};
+  Scope scope(state);
+  if (call.is_stored() || table == nullptr || find_user_overloads(call, scope).functions.empty()) {
+    return find_stored_function_schema(name, environment);
   }
-  for (const std::string& schema_name : list_preceding_schemas(name, environment)) {
-    if (const catalog::Schema* schema = environment.catalog.find_schema(schema_name);
-        schema != nullptr && !environment.catalog.find_overloads(schema->oid, name).empty()) {
-      throw Error(sql_state::kFeatureNotSupported,
-                  "choosing between function {}.{} and the built-in one is not supported here",
-                  schema_name, name)
-          .with_hint("Qualify the function's name with its schema.");
+  const catalog::Schema* table_schema = environment.catalog.find_schema(table->schema_oid);
+  VariableRange row;
+  const std::vector<OutputColumn> columns = allocate_table_row(*table, row, scope);
+  scope.add_relation({table_schema != nullptr ? table_schema->name : "", table->name, columns});
+  for (const char* trigger_row_name : {"old", "new"}) {
+    if (trigger_row_name != table->name) {
+      scope.add_relation({.name = trigger_row_name, .columns = columns, .exposes_columns = false});
     }
   }
-}
-
-void reject_preceding_overloads(const Node& expression, const BindEnvironment& environment) {
-  if (expression.has_type("FuncCall") && expression["funcname"].size() == 1) {
-    reject_preceding_overloads(expression["funcname"].at(0).get_string(), environment);
-  }
-  for (const Node& child : expression) {
-    reject_preceding_overloads(child, environment);
-  }
-}
-
-const catalog::Schema* find_stored_function_schema(const std::string& name,
-                                                   const BindEnvironment& environment) {
-  if (!environment.catalog.has_routines() || has_built_in_function(name, environment)) {
-    return nullptr;
-  }
-  for (const std::string& schema_name : environment.search_path) {
-    if (const catalog::Schema* schema = environment.catalog.find_schema(schema_name);
-        schema != nullptr && !environment.catalog.find_overloads(schema->oid, name).empty()) {
-      return schema;
-    }
-  }
-  return nullptr;
+  const Function* function = bind_expression(call, scope).function;
+  return function != nullptr && function->routine != nullptr
+             ? environment.catalog.find_schema(function->routine->schema_oid)
+             : nullptr;
 }
 
 std::vector<OutputColumn> expand_record_function(Expression& call, const Node& definitions,

@@ -16,15 +16,10 @@ UserOverloads find_user_overloads(const Node& call, const Scope& scope);
 Expression make_routine_call(const Node& call, ResolvedFunction resolved,
                              std::vector<Expression> arguments, Scope& scope);
 
-// For a call that can only mean the built-in function `name`. Throws 0A000 if the search path puts
-// a user-defined function of that name first.
-void reject_preceding_overloads(const std::string& name, const BindEnvironment& environment);
-// The same for each call in `expression`, which is bound like a stored one.
-void reject_preceding_overloads(const Node& expression, const BindEnvironment& environment);
-
-// Returns the schema with which stored text qualifies the function `name`, or nullptr for none.
-const catalog::Schema* find_stored_function_schema(const std::string& name,
-                                                   const BindEnvironment& environment);
+// Returns the schema with which stored text qualifies `call`, whose name has none, or nullptr for a
+// built-in function. `table` has the columns that a call in a new definition can read.
+const catalog::Schema* find_called_schema(const Node& call, const catalog::Table* table,
+                                          const BindEnvironment& environment);
 
 // Makes the record-valued `call` of a FROM clause produce its fields as columns, which are
 // returned. `definitions` is its column definition list, and may be absent.

@@ -44,6 +44,7 @@ struct BindState {
   std::vector<Oid> named_sequence_oids;
   std::vector<catalog::RoutinePtr> routines;
   std::vector<Oid> named_schema_oids;
+  std::vector<SecuredReference> secured_references;
 };
 
 // The part of a statement that is being bound, and what it may contain.

@@ -9,6 +9,7 @@
 
 #include "catalog/catalog.h"
 #include "catalog/routine.h"
+#include "sql/access/row_security.h"
 #include "sql/binder/expression.h"
 #include "transaction/lock_mode.h"
 #include "types/datetime_style.h"
@@ -236,6 +237,8 @@ struct OnConflict {
   VariableRange excluded_row;           // Receives the proposed row; old_row the existing one.
   std::vector<Assignment> assignments;  // Empty for DO NOTHING.
   std::optional<Expression> where;
+  // Set if RETURNING reads xmax: receives the xid for an updated row, and otherwise 0.
+  std::optional<VariableIndex> xmax_variable;
 };
 
 struct Insert {
@@ -293,6 +296,7 @@ struct BoundStatement {
   std::optional<types::TimeZone> literal_zone;
   // Set if a constant would have another value in another style.
   std::optional<types::DatetimeStyle> literal_style;
+  std::vector<SecuredReference> secured_references;
 };
 
 }  // namespace walshift::sql

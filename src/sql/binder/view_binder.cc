@@ -6,6 +6,7 @@
 #include "sql/binder/query_binder.h"
 #include "sql/functions/function.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/unread_fields.h"
 
 namespace walshift::sql {
 namespace {
@@ -33,15 +34,6 @@ bool can_inline(const Query& query) {
   return std::ranges::none_of(query.outputs, can_be_volatile);
 }
 
-FromItem add_barrier(FromItem item, std::optional<Expression> condition) {
-  if (!condition && (item.kind == FromKind::kTable || item.kind == FromKind::kBarrier)) {
-    return item;
-  }
-  FromItem barrier{.kind = FromKind::kBarrier, .condition = std::move(condition)};
-  barrier.children.push_back(std::move(item));
-  return barrier;
-}
-
 // Exposes the tables of `query` to the enclosing query, whose conditions can then use their
 // indexes.
 FromItem inline_query(const std::shared_ptr<Query>& query, ScopeRelation& relation, Scope& scope) {
@@ -67,6 +59,15 @@ FromItem inline_query(const std::shared_ptr<Query>& query, ScopeRelation& relati
 }
 
 }  // namespace
+
+FromItem add_barrier(FromItem item, std::optional<Expression> condition) {
+  if (!condition && (item.kind == FromKind::kTable || item.kind == FromKind::kBarrier)) {
+    return item;
+  }
+  FromItem barrier{.kind = FromKind::kBarrier, .condition = std::move(condition)};
+  barrier.children.push_back(std::move(item));
+  return barrier;
+}
 
 FromItem expand_view(const catalog::Table& view, ScopeRelation& relation, Scope& scope) {
   BindState& state = scope.state;
@@ -198,6 +199,7 @@ BoundView bind_view_query(const Node& query, const BindEnvironment& environment)
   BindState state{.environment = environment, .view_sources = &view.sources};
   Scope scope(state);
   view.query = bind_query(query, scope);
+  reject_unread_fields(query);
   view.routines = std::move(state.routines);
   return view;
 }

@@ -29,4 +29,7 @@ void record_column_use(const OutputColumn& column, BindState& state);
 // has that column from a view, which has no key.
 bool record_key_use(VariableIndex variable, const Scope& scope);
 
+// Returns the rows of `item` that satisfy `condition`; see FromKind::kBarrier.
+FromItem add_barrier(FromItem item, std::optional<Expression> condition);
+
 }  // namespace walshift::sql

@@ -13,13 +13,8 @@ void reserve_name(Oid schema_oid, const std::string& name, Context& context) {
   context.reserve_relation_name(schema_oid, name);
 }
 
-catalog::Column read_field(const Node& definition, const catalog::CompositeType& type,
-                           Context& context) {
+types::Type read_field_type(const std::string& name, const Node& definition, Context& context) {
   reject_fields(definition, {{"collClause", "COLLATE in a composite type"}});
-  const std::string& name = definition["colname"].get_string();
-  if (std::ranges::count(type.columns, name, &catalog::Column::name) > 0) {
-    throw Error(sql_state::kDuplicateColumn, "column \"{}\" specified more than once", name);
-  }
   const types::Type field_type =
       resolve_type_name(definition["typeName"], context.make_bind_environment());
   check_column_type(name, field_type);
@@ -27,28 +22,24 @@ catalog::Column read_field(const Node& definition, const catalog::CompositeType&
     context.lock_relation(types::get_scalar_type(field_type.oid), LockMode::kAccessShare);
     context.get_catalog().get_type_info(field_type.oid);
   }
-  return {name, get_next_column_number(type.columns), field_type};
+  return field_type;
 }
 
-}  // namespace
-
-std::string execute_create_composite_type(const Node& statement, Context& context) {
-  context.require_cluster_version_4("a composite type");
-  const QualifiedName name = read_range_variable(statement["typevar"]);
-  const Oid schema_oid = context.open_creation_schema(name);
-  reserve_name(schema_oid, name.name, context);
-  catalog::CompositeType type{context.allocate_oid(), schema_oid, name.name};
-  types::get_row_type(type.oid);  // Throws if the OID is too large.
-  for (const Node& definition : statement["coldeflist"]) {
-    type.columns.push_back(read_field(definition, type, context));
+void check_field_name(const catalog::CompositeType& type, const std::string& name) {
+  if (std::ranges::count(type.columns, name, &catalog::Column::name) > 0) {
+    throw Error(sql_state::kDuplicateColumn, "column \"{}\" specified more than once", name);
   }
-  context.put_object(std::move(type));
-  return "CREATE TYPE";
 }
 
-const catalog::CompositeType* open_composite_type(const Node& names, LockMode mode,
-                                                  Context& context) {
-  const QualifiedName name = make_qualified_name(names.get_strings());
+catalog::Column read_field(const Node& definition, const catalog::CompositeType& type,
+                           Context& context) {
+  const std::string& name = definition["colname"].get_string();
+  check_field_name(type, name);
+  return {name, get_next_column_number(type.columns), read_field_type(name, definition, context)};
+}
+
+const catalog::CompositeType* open_named_type(const QualifiedName& name, LockMode mode,
+                                              Context& context) {
   context.check_database_name(name);
   // The name can refer to another type after the wait for the lock.
   for (Oid locked_oid = kInvalidOid;;) {
@@ -71,6 +62,99 @@ const catalog::CompositeType* open_composite_type(const Node& names, LockMode mo
     }
     context.lock_relation(locked_oid, mode);
   }
+}
+
+catalog::Column* find_field(catalog::CompositeType& type, const std::string& name) {
+  const auto field = std::ranges::find(type.columns, name, &catalog::Column::name);
+  return field == type.columns.end() ? nullptr : &*field;
+}
+
+Error make_missing_field_error(const catalog::CompositeType& type, const std::string& name) {
+  return {sql_state::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)", name,
+          type.name};
+}
+
+// Returns a copy of the locked type that `range_variable` names.
+catalog::CompositeType open_altered_type(const Node& range_variable, Context& context) {
+  const QualifiedName name = read_range_variable(range_variable);
+  const catalog::CompositeType* type = open_named_type(name, LockMode::kAccessExclusive, context);
+  if (type == nullptr) {
+    throw Error(sql_state::kUndefinedTable, "composite type \"{}\" does not exist", name.name);
+  }
+  // Stored text names the fields of a function's result.
+  for (const auto& [oid, routine] : context.get_catalog().list_routines()) {
+    if (std::ranges::count(routine->list_used_types(), types::get_row_type(type->oid),
+                           types::get_scalar_type) > 0) {
+      context.lock_relation(oid, LockMode::kAccessExclusive);
+      if (is_routine_used(oid, context)) {
+        throw_unsupported(fmt::format("altering type {} while a view or table calls function {}",
+                                      name.name, routine->name));
+      }
+    }
+  }
+  return *type;
+}
+
+void apply_field_command(const Node& command, catalog::CompositeType& type, Context& context) {
+  const std::string& kind = command["subtype"].get_string();
+  const std::string& name = command["name"].get_string();
+  catalog::Column* field = find_field(type, name);
+  if (kind == "AT_AddColumn") {
+    type.columns.push_back(read_field(command["def"], type, context));
+  } else if (field == nullptr) {
+    context.throw_unless_tolerated(command["missing_ok"].get_boolean(),
+                                   make_missing_field_error(type, name));
+  } else if (kind == "AT_AlterColumnType") {
+    field->type = read_field_type(name, command["def"], context);
+  } else {
+    *field = {.name = fmt::format("........pg.dropped.{}........", field->number),
+              .number = field->number,
+              .type = types::kInt4,
+              .is_dropped = true};
+  }
+}
+
+}  // namespace
+
+std::string execute_create_composite_type(const Node& statement, Context& context) {
+  context.require_cluster_version_4("a composite type");
+  const QualifiedName name = read_range_variable(statement["typevar"]);
+  const Oid schema_oid = context.open_creation_schema(name);
+  reserve_name(schema_oid, name.name, context);
+  catalog::CompositeType type{context.allocate_oid(), schema_oid, name.name};
+  types::get_row_type(type.oid);  // Throws if the OID is too large.
+  for (const Node& definition : statement["coldeflist"]) {
+    type.columns.push_back(read_field(definition, type, context));
+  }
+  context.put_object(std::move(type));
+  return "CREATE TYPE";
+}
+
+const catalog::CompositeType* open_composite_type(const Node& names, LockMode mode,
+                                                  Context& context) {
+  return open_named_type(make_qualified_name(names.get_strings()), mode, context);
+}
+
+std::string execute_alter_fields(const Node& statement, Context& context) {
+  catalog::CompositeType type = open_altered_type(statement["relation"], context);
+  for (const Node& command : statement["cmds"]) {
+    apply_field_command(command, type, context);
+  }
+  context.put_object(std::move(type));
+  return "ALTER TYPE";
+}
+
+std::string execute_rename_field(const Node& statement, Context& context) {
+  catalog::CompositeType type = open_altered_type(statement["relation"], context);
+  const std::string& old_name = statement["subname"].get_string();
+  catalog::Column* field = find_field(type, old_name);
+  if (field == nullptr) {
+    throw make_missing_field_error(type, old_name);
+  }
+  check_field_name(type, statement["newname"].get_string());
+  field->name = statement["newname"].get_string();
+  context.put_object(std::move(type));
+  return "ALTER TYPE";
 }
 
 void rename_composite_type(catalog::CompositeType type, const std::string& new_name,

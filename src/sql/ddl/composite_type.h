@@ -6,6 +6,9 @@
 namespace walshift::sql::ddl {
 
 std::string execute_create_composite_type(const Node& statement, Context& context);
+// ALTER TYPE with ADD, DROP or ALTER ATTRIBUTE, and with RENAME ATTRIBUTE.
+std::string execute_alter_fields(const Node& statement, Context& context);
+std::string execute_rename_field(const Node& statement, Context& context);
 
 // Locks the type that a list of String nodes names, which the session's role must own. Returns
 // nullptr if that is no composite type. Throws 2BP01 for the row type of a table.

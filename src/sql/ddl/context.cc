@@ -86,6 +86,7 @@ void Context::throw_unless_tolerated(bool is_tolerated, const Error& error) {
   if (!is_tolerated) {
     throw error;
   }
+  has_skipped_object_ = true;
   session_.send_notice(NoticeSeverity::kNotice,
                        Error(error.get_state(), "{}, skipping", error.get_message()));
 }

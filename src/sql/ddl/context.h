@@ -56,6 +56,8 @@ class Context {
 
   // Throws `error`, or for IF [NOT] EXISTS (`is_tolerated`) sends it as a notice.
   void throw_unless_tolerated(bool is_tolerated, const Error& error);
+  // True once that has sent a notice, after which a part of the statement stays unread.
+  bool has_skipped_object() const { return has_skipped_object_; }
 
   // Throws 55000, naming `feature`, until all nodes can read format version 4.
   void require_cluster_version_4(std::string_view feature) const;
@@ -114,6 +116,7 @@ class Context {
   const bool is_write_;
   const std::string_view statement_text_;
   std::vector<catalog::CatalogPtr> catalogs_;
+  bool has_skipped_object_ = false;
   bool enables_unicode_rules_ = false;  // With the first change.
 };
 

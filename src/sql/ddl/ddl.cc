@@ -15,7 +15,9 @@
 #include "sql/ddl/trigger.h"
 #include "sql/ddl/vacuum.h"
 #include "sql/ddl/view.h"
+#include "sql/functions/notification_functions.h"
 #include "sql/parser/parser.h"
+#include "sql/parser/unread_fields.h"
 
 namespace walshift::sql {
 namespace {
@@ -74,6 +76,12 @@ std::string execute_lock_table(const Node& statement, Context& context) {
   return "LOCK TABLE";
 }
 
+std::string execute_notify(const Node& statement, Context& context) {
+  send_notification(context.get_session(), statement["conditionname"].get_string(),
+                    statement["payload"].get_string());
+  return "NOTIFY";
+}
+
 struct Handler {
   std::string_view node_type;
   std::string (*execute)(const Node&, Context&);
@@ -114,6 +122,7 @@ constexpr Handler kHandlers[] = {
     {"GrantStmt", ddl::execute_grant, "GRANT or REVOKE"},
     {"IndexStmt", ddl::execute_create_index, "CREATE INDEX"},
     {"LockStmt", execute_lock_table},
+    {"NotifyStmt", execute_notify},
     {"ReindexStmt", ddl::execute_reindex, "REINDEX"},
     {"RenameStmt", ddl::execute_rename, "ALTER ... RENAME"},
     {"TruncateStmt", ddl::execute_truncate, "TRUNCATE TABLE", RoutineRestriction::kNoSchemaChange},
@@ -146,7 +155,11 @@ std::string execute_ddl(const Statement& statement, SessionContext& session,
   }
   RoutineRestriction& restriction = session.get_nesting().restriction;
   const ScopedValue restricted(restriction, std::max(restriction, handler->restriction));
-  return handler->execute(*statement.root, context);
+  std::string command_tag = handler->execute(*statement.root, context);
+  if (!context.has_skipped_object()) {
+    reject_unread_fields(*statement.root);
+  }
+  return command_tag;
 }
 
 }  // namespace walshift::sql

@@ -59,18 +59,6 @@ EnumOids list_used_types(Table table, Context& context) {
   return oids;
 }
 
-// Locks the tables and views that use `type_oid`.
-std::vector<Oid> lock_dependent_relations(Oid type_oid, Context& context) {
-  std::vector<Oid> oids;
-  for (const auto& [oid, table] : context.get_catalog().list_tables()) {
-    if (list_used_types(*table, context).contains(type_oid)) {
-      context.lock_relation(oid, LockMode::kAccessExclusive);
-      oids.push_back(oid);
-    }
-  }
-  return oids;
-}
-
 // Drops the parts of the locked `table` that use `type`.
 void drop_dependent_parts(Table table, const catalog::Enum& type, Context& context) {
   const auto uses_type = [&](const std::string& expression) {
@@ -115,10 +103,7 @@ Oid allocate_enum_oid(Context& context) {
 
 void insert_label(catalog::Enum& type, size_t index, const std::string& name, Context& context) {
   constexpr size_t kMaxLabelCount = 10'000;
-  if (name.size() > types::kMaxNameSize) {
-    throw Error(sql_state::kInvalidName, "invalid enum label \"{}\"", name)
-        .with_detail(fmt::format("Labels must be {} bytes or less.", types::kMaxNameSize));
-  }
+  check_enum_label(name);
   std::vector<catalog::EnumLabel>& labels = type.labels;
   if (labels.size() == kMaxLabelCount) {
     throw Error(sql_state::kProgramLimitExceeded, "an enum can have at most {} labels",
@@ -132,6 +117,24 @@ void insert_label(catalog::Enum& type, size_t index, const std::string& name, Co
 }
 
 }  // namespace
+
+std::vector<Oid> lock_dependent_relations(Oid type_oid, Context& context) {
+  std::vector<Oid> oids;
+  for (const auto& [oid, table] : context.get_catalog().list_tables()) {
+    if (list_used_types(*table, context).contains(type_oid)) {
+      context.lock_relation(oid, LockMode::kAccessExclusive);
+      oids.push_back(oid);
+    }
+  }
+  return oids;
+}
+
+void check_enum_label(const std::string& name) {
+  if (name.size() > types::kMaxNameSize) {
+    throw Error(sql_state::kInvalidName, "invalid enum label \"{}\"", name)
+        .with_detail(fmt::format("Labels must be {} bytes or less.", types::kMaxNameSize));
+  }
+}
 
 const catalog::Enum* open_enum(const Node& names, LockMode mode, Context& context,
                                bool is_missing_ok) {
@@ -178,7 +181,11 @@ std::string execute_create_enum(const Node& statement, Context& context) {
 }
 
 std::string execute_alter_enum(const Node& statement, Context& context) {
-  reject_fields(statement, {{"oldVal", "ALTER TYPE ... RENAME VALUE"}});
+  if (const Node& old_label = statement["oldVal"]) {
+    rename_enum_label(*open_enum(statement["typeName"], LockMode::kAccessExclusive, context),
+                      old_label.get_string(), statement["newVal"].get_string(), context);
+    return "ALTER TYPE";
+  }
   catalog::Enum type = *open_enum(statement["typeName"], LockMode::kShareUpdateExclusive, context);
   const std::string& label = statement["newVal"].get_string();
   if (type.find_label(label) != nullptr) {

@@ -23,4 +23,14 @@ void lock_used_types(const catalog::Table& table, Context& context);
 // Locks a name for a new type. Throws 42710 if a type or a table has it.
 void reserve_type_name(Oid schema_oid, const std::string& name, Context& context);
 
+// Locks the tables and views that use `type_oid`.
+std::vector<Oid> lock_dependent_relations(Oid type_oid, Context& context);
+
+// Throws 42602 if `name` is too long.
+void check_enum_label(const std::string& name);
+
+// enum_labels.cc. `type` is locked. Rewrites the tables that store its values.
+void rename_enum_label(catalog::Enum type, const std::string& old_label,
+                       const std::string& new_label, Context& context);
+
 }  // namespace walshift::sql::ddl

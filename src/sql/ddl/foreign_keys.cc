@@ -30,7 +30,7 @@ const catalog::Index& resolve_parent_index(const Table& parent, const Columns& c
                 "foreign key referenced-columns list must not contain duplicates");
   }
   for (const catalog::Index* index : parent.list_indexes()) {
-    if (index->is_unique && index->is_valid && !index->has_expressions() &&
+    if (index->is_unique_key() && index->is_valid && !index->has_expressions() &&
         std::ranges::is_permutation(index->columns, columns)) {
       return *index;
     }
@@ -149,12 +149,21 @@ void validate_key(const Table& child, const ForeignKey& key, Context& context, b
   }
 }
 
+void check_key_persistence(const Table& child, const Table& parent) {
+  if (parent.is_unlogged && !child.is_unlogged) {
+    throw Error(sql_state::kInvalidTableDefinition,
+                R"(logged table "{}" cannot reference unlogged table "{}")", child.name,
+                parent.name);
+  }
+}
+
 void add_foreign_key(Oid table_oid, const ForeignKeyDefinition& definition, Context& context) {
   const Node& constraint = *definition.constraint;
   const std::vector<std::string>& column_names = definition.column_names;
   const Table& parent = context.open_table(constraint["pktable"], LockMode::kShareRowExclusive,
                                            privilege::kReferences);
   Table child = *context.get_catalog().find_table(table_oid);
+  check_key_persistence(child, parent);
   const auto read_action = [&](std::string_view field_name) {
     return static_cast<catalog::ReferentialAction>(constraint[field_name].get_string()[0]);
   };

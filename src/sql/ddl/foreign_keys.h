@@ -37,4 +37,7 @@ std::vector<const catalog::Table*> open_child_tables(const catalog::Table& paren
 void drop_referencing_keys(const catalog::Table& parent, Oid index_oid, std::string_view object,
                            bool is_cascade, Context& context);
 
+// Throws 42P16 if `child` cannot reference `parent`.
+void check_key_persistence(const catalog::Table& child, const catalog::Table& parent);
+
 }  // namespace walshift::sql::ddl

@@ -109,6 +109,11 @@ bool can_filter_fail(const Expression& node) {
 PublicationTable read_table_entry(const Node& specification, Context& context) {
   const catalog::Table& table =
       context.open_table(specification["relation"], LockMode::kShareUpdateExclusive);
+  if (table.is_unlogged) {
+    throw Error(sql_state::kInvalidParameterValue, "cannot add relation \"{}\" to publication",
+                table.name)
+        .with_detail("This operation is not supported for unlogged tables.");
+  }
   PublicationTable entry{context.allocate_oid(), table.oid};
   for (const std::string& name : specification["columns"].get_strings()) {
     const catalog::AttributeNumber number = require_column(table, name).number;
@@ -141,7 +146,7 @@ PublicationTable read_table_entry(const Node& specification, Context& context) {
                   "An error in a row filter invalidates each slot that decodes the row with it."));
     }
     entry.row_filter =
-        resolve_time_literals(deparse_expression(filter, context.make_bind_environment()),
+        resolve_time_literals(deparse_definition(filter, table, context.make_bind_environment()),
                               bound.expression, context.get_session());
     // pg_get_expr would show a bare literal as text, which a subscriber cannot use as a condition.
     if (filter.has_type("A_Const") && !filter["boolval"]) {

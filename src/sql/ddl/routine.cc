@@ -73,7 +73,7 @@ RoutineParameter read_parameter(const Node& node, Context& context) {
         bind_default_expression(value, {.name = parameter.name, .type = parameter.type_oid},
                                 environment),
         context.get_session());
-    parameter.default_expression = deparse_expression(value, environment);
+    parameter.default_expression = deparse_definition(value, {}, environment);
   }
   return parameter;
 }

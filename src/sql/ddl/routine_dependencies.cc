@@ -155,6 +155,14 @@ void put_routine(Routine routine, Context& context) {
   }
 }
 
+bool is_routine_used(Oid routine_oid, Context& context) {
+  return has_dependent_view(routine_oid, 0, context) ||
+         absl::c_any_of(context.get_catalog().list_tables(), [&](const auto& entry) {
+           return absl::c_linear_search(list_expression_routines(*entry.second, context),
+                                        routine_oid);
+         });
+}
+
 void drop_routine(const Routine& routine, bool is_cascade, Context& context) {
   const std::string object =
       "function " + format_signature(routine, context.get_catalog(), context.get_session());

@@ -24,4 +24,7 @@ void drop_routine(const catalog::Routine& routine, bool is_cascade, Context& con
 // Drops the functions that have its type in their signatures.
 void drop_routines_of_type(Oid oid, std::string_view object, bool is_cascade, Context& context);
 
+// True if a view or a stored expression calls the routine.
+bool is_routine_used(Oid routine_oid, Context& context);
+
 }  // namespace walshift::sql::ddl

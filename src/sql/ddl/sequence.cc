@@ -192,7 +192,7 @@ void collect_sequence_calls(const Node& node, Context& context,
         context.open_relation(make_qualified_name(names), RelationKind::kSequence,
                               LockMode::kAccessShare, false, privilege::kNone);
     replacements[fmt::format("{}({}", fmt::join(node["funcname"].get_strings(), "."),
-                             deparse_expression(argument, context.make_bind_environment()))] =
+                             deparse_definition(argument, {}, context.make_bind_environment()))] =
         name + '(' + format_sequence_constant(*relation.sequence, context.get_catalog());
   }
 }
@@ -243,7 +243,7 @@ void rename_sequence(catalog::Sequence sequence, const std::string& new_name, Co
 std::string format_default(const Node& expression, Context& context) {
   std::map<std::string, std::string> replacements;
   collect_sequence_calls(expression, context, replacements);
-  return absl::StrReplaceAll(deparse_expression(expression, context.make_bind_environment()),
+  return absl::StrReplaceAll(deparse_definition(expression, {}, context.make_bind_environment()),
                              replacements);
 }
 
@@ -293,7 +293,10 @@ void change_sequence_type(const catalog::Sequence& sequence, Oid type_oid, Conte
 }
 
 std::string execute_create_sequence(const Node& statement, Context& context) {
-  require_permanent_relation(statement["sequence"]);
+  // pg_dump declares the sequences of an unlogged table so. No sequence is decoded.
+  if (statement["sequence"]["relpersistence"].get_string() != "u") {
+    require_permanent_relation(statement["sequence"]);
+  }
   const QualifiedName name = read_range_variable(statement["sequence"]);
   const Oid schema_oid = context.open_creation_schema(name);
   if (context.reserve_relation_name(schema_oid, name.name,

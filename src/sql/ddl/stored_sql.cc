@@ -12,7 +12,11 @@ namespace {
 // The functions of an extension are absent, because CREATE EXTENSION needs that version.
 constexpr std::string_view kVersion4FunctionNames[] = {
     "acldefault",
+    "broadcast",
+    "family",
+    "get_bit",
     "has_function_privilege",
+    "host",
     "json_populate_record",
     "json_populate_recordset",
     "json_to_record",
@@ -21,6 +25,8 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "jsonb_populate_recordset",
     "jsonb_to_record",
     "jsonb_to_recordset",
+    "masklen",
+    "network",
     "ntile",
     "pg_available_extensions",
     "pg_blocking_pids",
@@ -32,8 +38,11 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "pg_get_sequence_data",
     "pg_is_wal_replay_paused",
     "pg_last_xact_replay_timestamp",
+    "pg_listening_channels",
     "pg_log_standby_snapshot",
     "pg_ls_waldir",
+    "pg_notification_queue_usage",
+    "pg_notify",
     "pg_options_to_table",
     "pg_replication_origin_create",
     "pg_replication_origin_drop",
@@ -52,6 +61,8 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "pg_stat_statements_reset",
     "pg_trigger_depth",
     "pg_visible_in_snapshot",
+    "set_bit",
+    "set_masklen",
     "sha224",
     "sha384",
     "to_regproc",
@@ -68,7 +79,8 @@ constexpr std::string_view kVersion4FunctionNames[] = {
     "walshift_set_cluster_setting",
     "walshift_set_slot_owner",
 };
-constexpr std::string_view kVersion4TypeNames[] = {"pg_snapshot", "regprocedure", "tid"};
+constexpr std::string_view kVersion4TypeNames[] = {"bit",          "cidr", "inet",  "pg_snapshot",
+                                                   "regprocedure", "tid",  "varbit"};
 
 void check_names(const Node& node, const Context& context) {
   for (const Node& child : node) {
@@ -84,8 +96,11 @@ void check_names(const Node& node, const Context& context) {
   };
   if (node.has_type("FuncCall")) {
     check_name("function", node["funcname"], kVersion4FunctionNames);
+    check_name("type", node["funcname"], kVersion4TypeNames);
   } else if (node.has_type("TypeCast")) {
     check_name("type", node["typeName"]["names"], kVersion4TypeNames);
+  } else if (node.has_type("A_Const") && node["bsval"]) {
+    context.require_cluster_version_4("a definition that uses a bit string");
   }
 }
 
@@ -97,6 +112,12 @@ void check_stored_sql_version(const catalog::Change& change, const Context& cont
   }
   if (const auto* original = std::get_if<catalog::TablePtr>(&change.object)) {
     catalog::Table table = **original;
+    for (const catalog::Column& column : table.columns) {
+      if (const Oid type = types::get_scalar_type(column.type.oid);
+          types::is_bit_type(type) || types::is_network_type(type)) {
+        context.require_cluster_version_4("a column of type " + types::format_type(type));
+      }
+    }
     for (const std::string* expression : list_stored_expressions(table)) {
       check_names(*parse_expression(*expression), context);
     }

@@ -4,6 +4,7 @@
 #include <absl/strings/str_join.h>
 
 #include "common/error.h"
+#include "sql/parser/unread_fields.h"
 
 namespace walshift::sql::ddl {
 
@@ -41,6 +42,7 @@ void check_storage_parameters(const Node& options) {
   constexpr std::string_view kTuningParameters[] = {"deduplicate_items", "fillfactor",
                                                     "log_autovacuum_min_duration",
                                                     "parallel_workers", "toast_tuple_target"};
+  mark_fields_read(options);
   for (const Node& option : options) {
     const std::string& name = option["defname"].get_string();
     if (!absl::c_linear_search(kTuningParameters, name) && !name.starts_with("autovacuum_") &&

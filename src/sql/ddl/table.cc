@@ -54,6 +54,10 @@ void apply_table_command(const Node& command, TableEditor& editor) {
     editor.drop_constraint(name, is_conditional, has_cascade(command));
   } else if (is_trigger_command(command)) {
     editor.set_trigger_state(command);
+  } else if (type == "AT_SetLogged" || type == "AT_SetUnLogged") {
+    editor.set_unlogged(type == "AT_SetUnLogged");
+  } else if (type == "AT_EnableRowSecurity" || type == "AT_DisableRowSecurity") {
+    editor.set_row_security(type == "AT_EnableRowSecurity");
   } else if (type == "AT_ReplicaIdentity") {
     editor.set_replica_identity(definition);
   } else if (type == "AT_SetRelOptions" || type == "AT_ResetRelOptions") {
@@ -153,7 +157,9 @@ std::vector<Oid> lock_truncated_tables(const Node& statement, Context& context) 
 std::optional<catalog::Table> reserve_table(const Node& range_variable, const Node& on_commit,
                                             const Node& options, bool is_duplicate_ok,
                                             Context& context) {
-  require_permanent_relation(range_variable);
+  const bool is_unlogged = range_variable["relpersistence"].get_string() == "u";
+  is_unlogged ? context.require_cluster_version_4("UNLOGGED")
+              : require_permanent_relation(range_variable);
   if (on_commit.get_string() != "ONCOMMIT_NOOP") {
     throw Error(sql_state::kInvalidTableDefinition,
                 "ON COMMIT can only be used on temporary tables");
@@ -164,7 +170,9 @@ std::optional<catalog::Table> reserve_table(const Node& range_variable, const No
   if (!context.reserve_relation_name(schema_oid, name.name, is_duplicate_ok)) {
     return std::nullopt;
   }
-  return catalog::Table{context.allocate_oid(), schema_oid, name.name, context.allocate_oid()};
+  catalog::Table table{context.allocate_oid(), schema_oid, name.name, context.allocate_oid()};
+  table.is_unlogged = is_unlogged;
+  return table;
 }
 
 std::string execute_create_table(const Node& statement, Context& context) {
@@ -191,7 +199,7 @@ std::string execute_create_table(const Node& statement, Context& context) {
     } else if (element.has_type("Constraint")) {
       constraints.emplace_back(&element, "");
     } else {
-      throw_unsupported("CREATE TABLE ... LIKE");
+      editor.copy_columns(element);
     }
   }
   for (const bool is_primary_pass : {true, false}) {
@@ -199,6 +207,11 @@ std::string execute_create_table(const Node& statement, Context& context) {
       if (((*constraint)["contype"].get_string() == "CONSTR_PRIMARY") == is_primary_pass) {
         editor.add_constraint(*constraint, column_name);
       }
+    }
+  }
+  for (const Node& element : statement["tableElts"]) {
+    if (element.has_type("TableLikeClause")) {
+      editor.copy_constraints(element);
     }
   }
   editor.apply_edits();
@@ -212,6 +225,8 @@ std::string execute_alter_table(const Node& statement, Context& context) {
   }
   if (const std::string& type = statement["objtype"].get_string(); type == "OBJECT_VIEW") {
     return execute_alter_view(statement, context);
+  } else if (type == "OBJECT_TYPE") {
+    return execute_alter_fields(statement, context);
   } else if (type == "OBJECT_INDEX") {
     return execute_alter_index(statement, context);
   } else if (type != "OBJECT_TABLE") {
@@ -250,9 +265,6 @@ std::string execute_create_index(const Node& statement, Context& context) {
   if (is_concurrent) {
     check_outside_transaction_block("CREATE INDEX CONCURRENTLY", context);
   }
-  if (const std::string& method = statement["accessMethod"].get_string(); method != "btree") {
-    throw_unsupported(fmt::format("index access method \"{}\"", method));
-  }
   check_storage_parameters(statement["options"]);
   const catalog::Table& table =
       *context
@@ -280,6 +292,9 @@ std::string execute_rename(const Node& statement, Context& context) {
   const std::string& type = statement["renameType"].get_string();
   const std::string& old_name = statement["subname"].get_string();
   const std::string& new_name = statement["newname"].get_string();
+  if (type == "OBJECT_ATTRIBUTE" && statement["relationType"].get_string() == "OBJECT_TYPE") {
+    return execute_rename_field(statement, context);
+  }
   if (type == "OBJECT_TRIGGER") {
     return execute_rename_trigger(statement, context);
   }

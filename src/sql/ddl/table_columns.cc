@@ -5,7 +5,6 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
-#include "sql/binder/routine_binder.h"
 #include "sql/ddl/column_options.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/statements.h"
@@ -477,7 +476,6 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
         {column.number,
          bind_table_expression(using_expression ? using_expression : *old_value, *original_, type,
                                "transform expressions", environment)});
-    reject_preceding_overloads(using_expression, environment);
     check_routine_schemas(conversions_.back().expression, context_.get_session());
     needs_rewrite_ = true;
   }

@@ -87,6 +87,8 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
     new_foreign_keys_.back().is_deferrable = true;
   } else if (type == "CONSTR_ATTR_DEFERRED") {
     new_foreign_keys_.back().is_initially_deferred = true;
+  } else if (type == "CONSTR_EXCLUSION") {
+    add_exclusion(constraint);
   } else if (constraint["indexname"]) {
     add_key_using_index(constraint);
   } else if (type == "CONSTR_PRIMARY" || type == "CONSTR_UNIQUE") {
@@ -106,8 +108,9 @@ void TableEditor::add_check(const Node& constraint) {
   check_named_sequences(bound.expression, context_.get_session());
   catalog::CheckConstraint check{
       context_.allocate_oid(), constraint["conname"].get_string(),
-      resolve_time_literals(deparse_expression(expression, context_.make_bind_environment()),
-                            bound.expression, context_.get_session()),
+      resolve_time_literals(
+          deparse_definition(expression, table_, context_.make_bind_environment()),
+          bound.expression, context_.get_session()),
       bound.columns, original_ == nullptr || !constraint["skip_validation"]};
   if (check.name.empty()) {
     check.name = generate_name(
@@ -233,7 +236,7 @@ void TableEditor::add_key(const Node& constraint, const std::vector<std::string>
       .are_nulls_distinct = !constraint["nulls_not_distinct"]};
   // Like PostgreSQL, CREATE TABLE omits a UNIQUE constraint that repeats another key.
   for (const catalog::Index* key : table_.list_indexes()) {
-    if (original_ == nullptr && !is_primary && !constraint["conname"] &&
+    if (original_ == nullptr && !is_primary && !constraint["conname"] && !key->is_exclusion &&
         key->columns == index.columns && key->included_columns == index.included_columns &&
         key->are_nulls_distinct == index.are_nulls_distinct) {
       return;
@@ -357,7 +360,7 @@ void TableEditor::set_replica_identity(const Node& definition) {
     throw Error(sql_state::kWrongObjectType, "cannot use invalid index \"{}\" as replica identity",
                 name);
   }
-  if (!index->is_unique) {
+  if (!index->is_unique_key()) {
     throw Error(sql_state::kWrongObjectType,
                 "cannot use non-unique index \"{}\" as replica identity", name);
   }

@@ -9,6 +9,7 @@
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
 #include "transaction/bulk/table_loader.h"
+#include "types/index_tokens.h"
 #include "types/row_codec.h"
 
 namespace walshift::sql::ddl {
@@ -63,6 +64,12 @@ void TableEditor::check_index_types() const {
       if (index->is_unique &&
           (old_index == nullptr || original_->get_key_type(*old_index, position).oid != type)) {
         reject_oidvector(type, "a primary or unique key");
+      }
+      if (index->is_inverted() && type != types::kJsonb &&
+          (index->method == catalog::IndexMethod::kGinPaths || !types::has_element_tokens(type))) {
+        throw Error(sql_state::kUndefinedObject,
+                    "data type {} has no default operator class for access method \"gin\"",
+                    types::format_type(type));
       }
       if (type == types::kJson || type == types::kXid) {
         throw Error(sql_state::kUndefinedObject,

@@ -34,6 +34,15 @@ class TableEditor {
   // table_generation.cc
   void drop_generation_expression(const std::string& name, bool is_missing_ok);
 
+  // table_like.cc
+  // For one LIKE clause. The second follows the statement's own constraints.
+  void copy_columns(const Node& clause);
+  void copy_constraints(const Node& clause);
+
+  // table_properties.cc
+  void set_unlogged(bool is_unlogged);
+  void set_row_security(bool is_enabled);
+
   // table_indexes.cc
   void add_index(const Node& statement);
   // For an index that IF NOT EXISTS skips. Throws 42703 if it names a missing column.
@@ -78,6 +87,10 @@ class TableEditor {
   void assign_index_identifiers(catalog::Index& index, std::string_view label);
   // Sets the types and expression_columns of `index` from its stored expressions.
   catalog::Index read_index(const Node& statement);
+  void read_index_keys(catalog::Index& index, std::span<const Node* const> elements,
+                       const Node& predicate);
+  void set_index_method(catalog::Index& index, const std::string& method);
+  void add_exclusion(const Node& constraint);
   void bind_index_expressions(catalog::Index& index);
   // Drops the sequences of a column, which can change other columns too.
   void drop_column_sequences(catalog::AttributeNumber number, bool is_cascade,

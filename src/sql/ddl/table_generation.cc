@@ -1,6 +1,7 @@
 // The methods of TableEditor for stored generated columns.
 #include <absl/algorithm/container.h>
 
+#include "sql/binder/deparse.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
@@ -17,6 +18,7 @@ void TableEditor::bind_generated_columns() {
     StandaloneExpression bound =
         bind_table_expression(*expression, table_, column.type, "column generation expressions",
                               context_.make_bind_environment());
+    text = deparse_definition(*expression, table_, context_.make_bind_environment());
     check_routine_schemas(bound, context_.get_session());
     for (const catalog::AttributeNumber number : bound.columns) {
       if (const catalog::Column& source = table_.get_column(number); source.is_generated()) {

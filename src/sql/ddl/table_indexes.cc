@@ -3,6 +3,7 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
+#include "sql/binder/expression_binder.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/vector_types.h"
@@ -24,6 +25,26 @@ void check_operator_class(const Node& element, types::Type type) {
                                     (name == "text_pattern_ops" || name == "varchar_pattern_ops");
   if (!is_default) {
     throw_unsupported(fmt::format("operator class \"{}\" for type {}", name, format_type(type)));
+  }
+}
+
+catalog::IndexMethod read_gin_operator_class(const Node& element, types::Type type) {
+  const std::string name = element["opclass"] ? element["opclass"].get_strings().back() : "";
+  if (type.oid == types::kJsonb && name == "jsonb_path_ops") {
+    return catalog::IndexMethod::kGinPaths;
+  }
+  if (!name.empty() && name != (type.oid == types::kJsonb ? "jsonb_ops" : "array_ops")) {
+    throw_unsupported(fmt::format("operator class \"{}\" for type {}", name, format_type(type)));
+  }
+  return catalog::IndexMethod::kGin;
+}
+
+void check_method_features(const catalog::Index& index) {
+  const types::KeyOrder order = index.get_order(0);
+  if (index.method != catalog::IndexMethod::kBtree &&
+      (index.is_unique_key() || index.columns.size() > 1 || !index.included_columns.empty() ||
+       order.is_descending || order.are_nulls_first)) {
+    throw_unsupported("a hash or GIN index with UNIQUE, INCLUDE, a sort order or several columns");
   }
 }
 
@@ -59,18 +80,16 @@ void TableEditor::bind_index_expressions(catalog::Index& index) {
   index.expression_columns.assign(columns.begin(), columns.end());
 }
 
-catalog::Index TableEditor::read_index(const Node& statement) {
-  catalog::Index index{.name = statement["idxname"].get_string(),
-                       .is_unique = statement["unique"].get_boolean(),
-                       .are_nulls_distinct = !statement["nulls_not_distinct"]};
-  index.is_valid = !statement["concurrent"].get_boolean();
+void TableEditor::read_index_keys(catalog::Index& index, std::span<const Node* const> elements,
+                                  const Node& predicate) {
   // Binds first, for the errors of the expression as it was written.
   const auto make_stored_text = [&](const Node& expression) {
     const BindEnvironment environment = context_.make_bind_environment();
     bind_table_expression(expression, table_, types::kUnknown, "index expressions", environment);
-    return deparse_expression(expression, environment);
+    return deparse_definition(expression, table_, environment);
   };
-  for (const Node& element : statement["indexParams"]) {
+  for (const Node* pointer : elements) {
+    const Node& element = *pointer;
     const Node& expression = element["expr"];
     const types::KeyOrder order = read_key_order(element["ordering"].get_string() == "SORTBY_DESC",
                                                  element["nulls_ordering"]);
@@ -84,6 +103,43 @@ catalog::Index TableEditor::read_index(const Node& statement) {
       index.elements.push_back({.order = order});
     }
   }
+  if (predicate) {
+    index.predicate = make_stored_text(predicate);
+  }
+  bind_index_expressions(index);
+  for (size_t position = 0; const Node* element : elements) {
+    const types::Type type = table_.get_key_type(index, position++);
+    resolve_collation((*element)["collation"], type.oid, context_.make_bind_environment());
+    if (index.is_inverted()) {
+      index.method = read_gin_operator_class(*element, type);
+    } else {
+      check_operator_class(*element, type);
+    }
+  }
+}
+
+void TableEditor::set_index_method(catalog::Index& index, const std::string& method) {
+  if (method == "btree") {
+    return;
+  }
+  if (method != "hash" && (method != "gin" || index.is_exclusion)) {
+    throw_unsupported(fmt::format("index access method \"{}\"", method));
+  }
+  context_.require_cluster_version_4(fmt::format("a {} index", method));
+  index.method = method == "hash" ? catalog::IndexMethod::kHash : catalog::IndexMethod::kGin;
+}
+
+catalog::Index TableEditor::read_index(const Node& statement) {
+  catalog::Index index{.name = statement["idxname"].get_string(),
+                       .is_unique = statement["unique"].get_boolean(),
+                       .are_nulls_distinct = !statement["nulls_not_distinct"]};
+  index.is_valid = !statement["concurrent"].get_boolean();
+  std::vector<const Node*> elements;
+  for (const Node& element : statement["indexParams"]) {
+    elements.push_back(&element);
+  }
+  set_index_method(index, statement["accessMethod"].get_string());
+  read_index_keys(index, elements, statement["whereClause"]);
   for (const Node& element : statement["indexIncludingParams"]) {
     reject_fields(element, {{"expr", "an expression in INCLUDE"}});
     if (element["collation"] || element["opclass"] ||
@@ -95,21 +151,38 @@ catalog::Index TableEditor::read_index(const Node& statement) {
     }
     index.included_columns.push_back(require_column(table_, element["name"].get_string()).number);
   }
-  if (const Node& predicate = statement["whereClause"]) {
-    index.predicate = make_stored_text(predicate);
-  }
-  bind_index_expressions(index);
-  for (size_t position = 0; const Node& element : statement["indexParams"]) {
-    const types::Type type = table_.get_key_type(index, position++);
-    resolve_collation(element["collation"], type.oid, context_.make_bind_environment());
-    check_operator_class(element, type);
-  }
+  check_method_features(index);
   return index;
 }
 
 void TableEditor::add_index(const Node& statement) {
   catalog::Index index = read_index(statement);
   assign_index_identifiers(index, "idx");
+  table_.indexes.push_back(std::move(index));
+}
+
+// Two rows that are equal in all elements are a duplicate in a unique index.
+void TableEditor::add_exclusion(const Node& constraint) {
+  context_.require_cluster_version_4("EXCLUDE");
+  catalog::Index index{
+      .name = constraint["conname"].get_string(),
+      .is_unique = true,
+      .included_columns = resolve_columns(table_, constraint["including"].get_strings()),
+      .is_exclusion = true};
+  set_index_method(index, constraint["access_method"].get_string());
+  std::vector<const Node*> elements;
+  for (const Node& pair : constraint["exclusions"]) {
+    elements.push_back(&pair.at(0));
+    if (const std::string& name = get_builtin_name(pair.at(1), sql_state::kUndefinedFunction);
+        name != "=") {
+      throw_unsupported(fmt::format("EXCLUDE with the operator {}", name));
+    }
+  }
+  read_index_keys(index, elements, constraint["where_clause"]);
+  check_method_features(index);
+  assign_index_identifiers(index, "excl");
+  check_constraint_name(table_, index.name);
+  index.constraint_oid = context_.allocate_oid();
   table_.indexes.push_back(std::move(index));
 }
 

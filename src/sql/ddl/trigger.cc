@@ -78,7 +78,8 @@ std::string read_condition(const Node& condition, const Trigger& trigger, const 
   for (const RowReference& reference : references) {
     check_row_reference(reference, trigger, table);
   }
-  const std::string text = deparse_expression(condition, environment, {.keeps_qualifiers = true});
+  const std::string text =
+      deparse_definition(condition, table, environment, {.keeps_qualifiers = true});
   return resolve_time_literals(
       text, bind_trigger_condition(*parse_expression(text), table, environment).expression,
       context.get_session());

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sql/parser/options.h"
+#include "sql/parser/unread_fields.h"
 #include "sql/statistics/table_analysis.h"
 #include "transaction/apply/statistics_registry.h"
 #include "transaction/database.h"
@@ -26,6 +27,7 @@ bool requests_analysis(const Node& statement) {
                                                              "truncate",
                                                              "verbose"};
   bool is_requested = !statement["is_vacuumcmd"];
+  mark_fields_read(statement["options"]);
   for (const Node& option : statement["options"]) {
     if (const std::string& name = option["defname"].get_string(); name == "analyze") {
       is_requested = read_boolean_option(name, option["arg"]);

@@ -14,6 +14,7 @@
 #include "sql/parser/options.h"
 #include "sql/parser/parser.h"
 #include "sql/parser/statement_name.h"
+#include "sql/parser/unread_fields.h"
 #include "sql/planner/effect_check.h"
 #include "sql/planner/usage.h"
 
@@ -219,6 +220,7 @@ std::string execute_alter_view(const Node& statement, Context& context) {
     } else if (type != "AT_ResetRelOptions") {
       throw_unsupported("ALTER VIEW ... " + describe_enumerator(type));
     }
+    mark_fields_read(command);  // No option is stored.
   }
   return "ALTER VIEW";
 }

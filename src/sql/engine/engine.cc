@@ -200,7 +200,8 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
       plan = std::make_unique<const StatementPlan>(
           statement, parameter_oids,
           BindEnvironment{*catalog, *functions_, &virtual_tables_, session.get_search_path(),
-                          &object_names, options.enums, zone, style});
+                          &object_names, options.enums, zone, style, catalog->has_unicode_rules(),
+                          &session});
     });
     if (is_cached_by_default(*plan)) {
       plan_cache_->add_plan(plan);

@@ -164,6 +164,17 @@ BoundStatement bind_and_rewrite(const Statement& statement,
   return rewrite_statement(std::move(bound));
 }
 
+void check_row_security(const BoundStatement& statement, SessionContext& session) {
+  for (const SecuredReference& reference : statement.secured_references) {
+    check_hidden_rows(session, reference);
+  }
+  for (const StatementBody* body : list_bodies(statement)) {
+    if (const auto* insert = std::get_if<Insert>(body)) {
+      check_new_rows(session, *insert->target.table);
+    }
+  }
+}
+
 bool is_single_value(const Query& query, const Usage& usage) {
   return !query.from && !query.where && !query.late_filter && !query.is_grouped &&
          query.windows.empty() && query.row_functions.empty() && query.outputs.size() == 1 &&
@@ -294,7 +305,10 @@ void StatementPlan::check_replica_identity(const catalog::Catalog& catalog) cons
 
 bool StatementPlan::is_current(SessionContext& session) const {
   return session.get_transaction().get_catalog()->get_instance_id() == catalog_instance_id_ &&
-         session.get_search_path() == search_path_;
+         session.get_search_path() == search_path_ &&
+         std::ranges::all_of(bound_.secured_references, [&](const SecuredReference& reference) {
+           return reference.is_hidden == hides_rows(session, reference);
+         });
 }
 
 std::string_view StatementPlan::get_command_name() const {
@@ -329,6 +343,9 @@ void StatementPlan::check_privileges(SessionContext& session) const {
           ? authorizer.check_relation_access(required.object_oid, required.privilege)
           : authorizer.check_privilege(required.object_oid, required.privilege);
     }
+  }
+  if (!bound_.secured_references.empty()) [[unlikely]] {
+    check_row_security(bound_, session);
   }
 }
 

@@ -6,9 +6,12 @@
 #include "sql/executor/evaluator.h"
 #include "sql/executor/sorter.h"
 #include "sql/executor/subquery.h"
+#include "transaction/inverted_index.h"
 #include "transaction/keys.h"
+#include "transaction/transaction.h"
 #include "types/cast.h"
 #include "types/datetime.h"
+#include "types/index_tokens.h"
 #include "types/key_codec.h"
 
 namespace walshift::sql {
@@ -64,6 +67,20 @@ ValueRange convert_time(const Value& value, Oid type, Oid operand_type,
     range.upper_bound = {Value::from_integer(highest)};
   }
   return range;
+}
+
+// Returns a token that each row has which satisfies `condition`. `value` is its right operand.
+Value choose_token(const catalog::Index& index, const KeyCondition& condition, const Value& value,
+                   Execution& execution) {
+  if (condition.test == KeyTest::kHasKey) {
+    return Value::from_integer(types::make_key_token(value.get_text()));
+  }
+  transaction::Transaction& transaction = execution.get_transaction();
+  const std::vector<int64_t> tokens =
+      types::list_tokens(value, condition.value->type.oid, /*includes_keys=*/false);
+  const transaction::SnapshotPtr snapshot = transaction.get_visibility().prepare_read().snapshot;
+  return Value::from_integer(
+      transaction::find_rarest_token(transaction.get_database(), *snapshot, index, tokens));
 }
 
 // Calls `visit` for each combination of the rows of `drivers`.
@@ -142,6 +159,10 @@ std::optional<storage::KeyRange> evaluate_range(const catalog::Table& table,
                                 .excludes_nulls = !range.bounds.empty()};
   if (!evaluate_equalities(range, execution, values.equal_values)) {
     return std::nullopt;
+  }
+  if (index != nullptr && index->is_inverted()) [[unlikely]] {
+    values.equal_values[0] =
+        choose_token(*index, range.equalities[0], values.equal_values[0], execution);
   }
   storage::KeyRange keys = transaction::make_key_range(table, values);
   for (const KeyCondition& bound : range.bounds) {

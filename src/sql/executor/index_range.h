@@ -24,6 +24,9 @@ enum class KeyTest : uint8_t {
   kIsNotNull,
   kLike,
   kStartsWith,
+  // For an inverted index, as the only equality of its range.
+  kContains,
+  kHasKey,
 };
 
 // A test of `operand`, which reads one table, against `value`, which does not.
@@ -35,7 +38,9 @@ struct KeyCondition {
   bool needs_conversion = false;
 
   // False if the range of the condition also has values that fail it.
-  bool is_exact() const { return !needs_conversion && test != KeyTest::kLike; }
+  bool is_exact() const {
+    return !needs_conversion && test != KeyTest::kLike && test < KeyTest::kContains;
+  }
   bool is_equality() const {
     return test == KeyTest::kIsNull || (test == KeyTest::kEqual && !needs_conversion);
   }

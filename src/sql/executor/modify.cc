@@ -204,6 +204,13 @@ void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>
 
 // Returns false if new_values_ conflicts with no row in an arbiter index.
 bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
+  const auto set_xmax = [&](bool is_updated) {
+    if (on_conflict.xmax_variable) [[unlikely]] {
+      execution_.get_variable(*on_conflict.xmax_variable) = types::Value::from_integer(
+          is_updated ? static_cast<uint32_t>(transaction_.get_context().get_xid()) : 0);
+    }
+  };
+  set_xmax(false);
   const transaction::Savepoint savepoint = transaction_.create_savepoint();
   for (const Oid index_oid : on_conflict.arbiter_index_oids) {
     const catalog::Index& index = *table_.find_index(index_oid);
@@ -233,6 +240,7 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
       transaction_.get_row_locker().reveal_row(*row);
     }
     if (evaluate_condition(on_conflict.where, execution_)) {
+      set_xmax(true);
       update_row(*row, on_conflict.assignments);
     }
     return true;

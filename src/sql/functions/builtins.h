@@ -8,6 +8,7 @@ namespace walshift::sql {
 
 void add_aggregate_functions(FunctionRegistry& registry);
 void add_array_functions(FunctionRegistry& registry);
+void add_bit_functions(FunctionRegistry& registry);
 void add_bytea_functions(FunctionRegistry& registry);
 void add_case_functions(FunctionRegistry& registry, CharacterRules rules);
 void add_comparison_operators(FunctionRegistry& registry);
@@ -22,6 +23,8 @@ void add_json_constructors(FunctionRegistry& registry);
 void add_json_functions(FunctionRegistry& registry);
 void add_json_record_functions(FunctionRegistry& registry);
 void add_math_functions(FunctionRegistry& registry);
+void add_network_functions(FunctionRegistry& registry);
+void add_notification_functions(FunctionRegistry& registry);
 void add_number_formatting(FunctionRegistry& registry);
 void add_pattern_operators(FunctionRegistry& registry);
 void add_regexp_functions(FunctionRegistry& registry, CharacterRules rules);

@@ -28,9 +28,9 @@ void add_comparison(FunctionRegistry& registry, const std::string& name) {
   add_family({kInt2, kInt4, kInt8}, compare_integers);
   add_family({kFloat4, kFloat8}, compare_arguments);
   add_family({kText, kName}, compare_arguments);
-  for (const Oid type :
-       {kBool, kBytea, kChar, kBpchar, kOid, kNumeric, kDate, kTime, kTimestamp, kTimestamptz,
-        kInterval, kUuid, kJsonb, kPgLsn, kXid8, kRecord, kAnyEnum}) {
+  for (const Oid type : {kBool, kBytea,     kChar,        kBpchar,   kOid,    kNumeric, kDate,
+                         kTime, kTimestamp, kTimestamptz, kInterval, kUuid,   kJsonb,   kPgLsn,
+                         kXid8, kRecord,    kAnyEnum,     kBit,      kVarbit, kInet}) {
     add_family({type}, compare_arguments);
   }
   add_family({kAnyArray}, [compare_arguments](const FunctionCall& call) {

@@ -67,6 +67,10 @@ constexpr auto kInputFunctions = std::to_array<InputFunction>({
     {kRegnamespace, 4084, "regnamespacein"},
     {kPgSnapshot, 5055, "pg_snapshot_in"},
     {kXid8, 5070, "xid8in"},
+    {kBit, 1564, "bit_in"},
+    {kVarbit, 1579, "varbit_in"},
+    {kInet, 910, "inet_in"},
+    {kCidr, 1267, "cidr_in"},
     {kAnyCompatible, 5086, "anycompatible_in"},
     {kAnyCompatibleArray, 5088, "anycompatiblearray_in"},
     {kInvalidOid, kArrayInputOid, "array_in"},
@@ -79,8 +83,8 @@ constexpr Oid kFirstFormatFunctionOid =
     kFirstFunctionOid - kInputFunctions.size() * kFormatSuffixes.size();
 
 std::vector<std::string> list_parameter_type_names(const InputFunction& function) {
-  constexpr Oid kTypesWithModifier[] = {kBpchar, kInterval,  kNumeric,     kRecord,
-                                        kTime,   kTimestamp, kTimestamptz, kVarchar};
+  constexpr Oid kTypesWithModifier[] = {kBpchar,    kInterval,    kNumeric, kRecord, kTime,
+                                        kTimestamp, kTimestamptz, kVarchar, kBit,    kVarbit};
   std::vector<std::string> names{"cstring", "oid", "integer"};
   if (function.oid != kArrayInputOid &&
       std::ranges::count(kTypesWithModifier, function.type) == 0) {

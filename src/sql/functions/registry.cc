@@ -112,6 +112,7 @@ RowGenerator make_row_generator(std::vector<Row> rows) {
 FunctionRegistry::FunctionRegistry() {
   add_aggregate_functions(*this);
   add_array_functions(*this);
+  add_bit_functions(*this);
   add_bytea_functions(*this);
   add_comparison_operators(*this);
   add_datetime_constructors(*this);
@@ -124,6 +125,8 @@ FunctionRegistry::FunctionRegistry() {
   add_json_constructors(*this);
   add_json_functions(*this);
   add_math_functions(*this);
+  add_network_functions(*this);
+  add_notification_functions(*this);
   add_number_formatting(*this);
   add_collated_functions(add_case_functions);
   add_pattern_operators(*this);

@@ -16,7 +16,7 @@ namespace walshift::sql {
 // A chain of set operations is flat: "larg" is its first operand, and the list "leadingOperations"
 // has the "op", "all" and "rarg" of each operation before the last.
 //
-// A node owns its children. Immutable, and therefore thread-safe.
+// A node owns its children. Thread-safe: only the flag of is_read changes.
 class Node {
  public:
   // False for the absent node and for a null list element.
@@ -27,7 +27,14 @@ class Node {
   std::string_view get_type() const { return type_; }
   bool has_type(std::string_view type) const { return type_ == type; }
 
+  // Marks the field as read (unread_fields.h).
   const Node& operator[](std::string_view field_name) const;
+  bool is_read() const;
+  // Empty for an element of a list.
+  const std::string& get_field_name() const { return field_name_; }
+
+  // True in a result of parse_expression, which has text from the catalog.
+  bool is_stored() const { return is_stored_; }
 
   // The 1-based character position in the input, or 0 if the node has no location.
   uint32_t get_position() const { return position_; }
@@ -51,6 +58,8 @@ class Node {
   friend class TreeBuilder;
 
   bool is_present_ = false;
+  bool is_stored_ = false;
+  mutable bool is_read_ = false;
   uint32_t position_ = 0;
   std::string type_;
   std::string field_name_;

@@ -123,6 +123,12 @@ class TreeBuilder {
     std::ranges::find(entry.children_, "stmt", &Node::field_name_)->type_ = kWaitStatementType;
   }
 
+  // The caller must be the only user of the tree.
+  static void mark_stored(const Node& node) {
+    const_cast<Node&>(node).is_stored_ = true;
+    std::ranges::for_each(node, mark_stored);
+  }
+
  private:
   static Node& add_child(std::string_view field_name, Node& parent) {
     Node& child = parent.children_.emplace_back();
@@ -294,6 +300,7 @@ std::shared_ptr<const Node> parse_expression(std::string_view text) {
   if (statements.size() != 1 || rows.size() != 1 || rows.at(0).size() != 1) {
     throw Error(sql_state::kSyntaxError, "\"{}\" is not a single expression", text);
   }
+  TreeBuilder::mark_stored(rows);
   return {root, &rows.at(0).at(0)};
 }
 

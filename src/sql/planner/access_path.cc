@@ -51,7 +51,7 @@ class ChoiceLister {
         estimator_(estimator) {
     for (const catalog::Index* index : item.table->list_indexes()) {
       if (IndexMatcher matcher(item, *index); index->is_valid && has_all_rows(matcher)) {
-        matchers_.push_back(std::move(matcher));
+        (index->is_inverted() ? inverted_matchers_ : matchers_).push_back(std::move(matcher));
       }
     }
   }
@@ -73,6 +73,9 @@ class ChoiceLister {
     }
     for (const Disjunction& disjunction : restrictions_.disjunctions) {
       add_disjunction_choices(disjunction);
+    }
+    for (const IndexMatcher& matcher : inverted_matchers_) {
+      add_inverted_choices(matcher);
     }
     if (order_.empty() && !size_.is_analyzed) {
       drop_doubtful_table_scan();
@@ -194,6 +197,27 @@ class ChoiceLister {
           is_index_only(matcher)) {
         add_choice(make_choice({plan_range(matcher, std::move(match))}));
       }
+    }
+  }
+
+  // The scan reads the rows of one token, and the condition then filters them.
+  void add_inverted_choices(const IndexMatcher& matcher) {
+    constexpr double kMaxTokenSelectivity = 0.01;  // Statistics know no tokens.
+    for (const Conjunct& conjunct : conjuncts_) {
+      const auto condition = conjunct.is_volatile
+                                 ? std::nullopt
+                                 : matcher.match_containment(*conjunct.expression, variables_);
+      if (!condition) {
+        continue;
+      }
+      const double row_count =
+          size_.row_count * std::min(kMaxTokenSelectivity, estimator_.estimate_selectivity(
+                                                               *conjunct.expression, variables_));
+      add_choice({.paths = {{&matcher.get_index(), {{.equalities = {*condition}}}}},
+                  .estimate = {row_count, cost::kSeek,
+                               cost::kSeek + row_count * (cost::kIndexEntry + cost::kRowLookup +
+                                                          get_row_cost())},
+                  .used_conditions = {conjunct.expression}});
     }
   }
 
@@ -328,6 +352,7 @@ class ChoiceLister {
   const VariableSet variables_ = make_variable_set(item_.variables);
   const TableRestrictions restrictions_ = collect_restrictions(conjuncts_, variables_, estimator_);
   std::vector<IndexMatcher> matchers_;  // Of the usable indexes.
+  std::vector<IndexMatcher> inverted_matchers_;
   std::vector<AccessChoice> choices_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <absl/algorithm/container.h>
 
+#include "sql/functions/function.h"
 #include "types/key_decoder.h"
 
 namespace walshift::sql {
@@ -100,6 +101,22 @@ RangeMatch IndexMatcher::match_range(const Restrictions& preferred, const Restri
       index_.is_unique && range.equalities.size() == key_count &&
       std::ranges::count(range.equalities, KeyTest::kIsNull, &KeyCondition::test) == 0;
   return match;
+}
+
+std::optional<KeyCondition> IndexMatcher::match_containment(const Expression& condition,
+                                                            const VariableSet& variables) const {
+  const std::string_view name =
+      condition.kind == ExpressionKind::kCall ? condition.function->name : std::string_view();
+  const bool is_key_test = name == "?" && index_.method == catalog::IndexMethod::kGin;
+  if (name != "@>" && name != "<@" && !is_key_test) {
+    return std::nullopt;
+  }
+  const Expression& operand = condition.arguments[name == "<@" ? 1 : 0];
+  const Expression& value = condition.arguments[name == "<@" ? 0 : 1];
+  return is_key(operand, keys_[0]) && !Usage(value).reads_any(variables)
+             ? std::optional(KeyCondition{is_key_test ? KeyTest::kHasKey : KeyTest::kContains,
+                                          &operand, &value})
+             : std::nullopt;
 }
 
 OrderMatch IndexMatcher::match_order(const Order& order,

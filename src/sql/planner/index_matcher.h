@@ -34,6 +34,10 @@ class IndexMatcher {
   RangeMatch match_range(const Restrictions& preferred, const Restrictions& others,
                          size_t max_driver_count) const;
 
+  // For an inverted index. `variables` are those of the table.
+  std::optional<KeyCondition> match_containment(const Expression& condition,
+                                                const VariableSet& variables) const;
+
   // Each row of the scan satisfies all of `restrictions`.
   OrderMatch match_order(const Order& order,
                          std::span<const Restriction* const> restrictions) const;

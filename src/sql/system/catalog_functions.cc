@@ -52,6 +52,27 @@ std::string_view format_null_treatment(const catalog::Index& index) {
   return index.are_nulls_distinct ? "" : " NULLS NOT DISTINCT";
 }
 
+std::string_view get_method_name(const catalog::Index& index) {
+  return index.is_inverted()                           ? "gin"
+         : index.method == catalog::IndexMethod::kHash ? "hash"
+                                                       : "btree";
+}
+
+std::string format_exclusion(const catalog::Table& table, const catalog::Index& index,
+                             const DisplayOptions& options) {
+  std::vector<std::string> keys;
+  for (size_t position = 0; position < index.columns.size(); ++position) {
+    keys.push_back(format_index_key(table, index, position, options) +
+                   deparse_order(index.get_order(position)) + " WITH =");
+  }
+  return fmt::format(
+      "EXCLUDE USING {} ({}){}{}", get_method_name(index), fmt::join(keys, ", "),
+      format_included_columns(table, index),
+      index.predicate.empty()
+          ? ""
+          : fmt::format(" WHERE ({})", display_expressions(index.predicate, &table, options)));
+}
+
 Value get_index_definition(const FunctionCall& call) {
   const auto [table, index, sequence] = find_relation_argument(call);
   if (index == nullptr) {
@@ -72,12 +93,9 @@ Value get_index_definition(const FunctionCall& call) {
 }
 
 std::string format_action(std::string_view event, catalog::ReferentialAction action) {
-  using Action = catalog::ReferentialAction;
-  static const std::map<Action, std::string_view> names = {{Action::kRestrict, "RESTRICT"},
-                                                           {Action::kCascade, "CASCADE"},
-                                                           {Action::kSetNull, "SET NULL"},
-                                                           {Action::kSetDefault, "SET DEFAULT"}};
-  return action == Action::kNoAction ? "" : fmt::format(" ON {} {}", event, names.at(action));
+  return action == catalog::ReferentialAction::kNoAction
+             ? ""
+             : fmt::format(" ON {} {}", event, get_action_name(action));
 }
 
 std::string format_foreign_key(const catalog::Table& table, const catalog::ForeignKey& key,
@@ -111,6 +129,9 @@ Value get_constraint_definition(const FunctionCall& call) {
       get_session_catalog(call.session).find_constraint_owner(oid);
   if (table == nullptr) {
     return find_not_null_definition(get_session_catalog(call.session), oid);
+  }
+  if (index != nullptr && index->is_exclusion) {
+    return Value::from_text(format_exclusion(*table, *index, read_display_options(call)));
   }
   if (index != nullptr) {
     return Value::from_text(
@@ -216,21 +237,32 @@ RowGenerator generate_options(const FunctionCall& call) {
 
 }  // namespace
 
+std::string_view get_action_name(catalog::ReferentialAction action) {
+  using Action = catalog::ReferentialAction;
+  static const std::map<Action, std::string_view> names = {{Action::kNoAction, "NO ACTION"},
+                                                           {Action::kRestrict, "RESTRICT"},
+                                                           {Action::kCascade, "CASCADE"},
+                                                           {Action::kSetNull, "SET NULL"},
+                                                           {Action::kSetDefault, "SET DEFAULT"}};
+  return names.at(action);
+}
+
 std::string format_index_definition(const catalog::Table& table, const catalog::Index& index,
                                     const DisplayOptions& options) {
   const catalog::Catalog& catalog = options.environment.catalog;
   std::vector<std::string> keys;
   for (size_t position = 0; position < index.columns.size(); ++position) {
     keys.push_back(format_index_key(table, index, position, options) +
+                   (index.method == catalog::IndexMethod::kGinPaths ? " jsonb_path_ops" : "") +
                    deparse_order(index.get_order(position)));
   }
   return fmt::format(
-      "CREATE {}INDEX {} ON {} USING btree ({}){}{}{}{}", index.is_unique ? "UNIQUE " : "",
+      "CREATE {}INDEX {} ON {} USING {} ({}){}{}{}{}", index.is_unique_key() ? "UNIQUE " : "",
       quote_identifier(index.name),
       catalog.format_table_name(table, options.is_pretty ? options.environment.search_path
                                                          : std::span<const std::string>()),
-      fmt::join(keys, ", "), format_included_columns(table, index), format_null_treatment(index),
-      index.predicate.empty() ? "" : " WHERE ",
+      get_method_name(index), fmt::join(keys, ", "), format_included_columns(table, index),
+      format_null_treatment(index), index.predicate.empty() ? "" : " WHERE ",
       display_expressions(index.predicate, &table, options));
 }
 

@@ -69,6 +69,8 @@ void add_enum_rows(const Catalog& catalog, RowBuilder& rows) {
 void add_access_method_rows(const Catalog&, RowBuilder& rows) {
   rows.add_row({{"oid", kHeapMethodOid}, {"amname", "heap"}, {"amtype", 't'}});
   rows.add_row({{"oid", kBtreeMethodOid}, {"amname", "btree"}, {"amtype", 'i'}});
+  rows.add_row({{"oid", kHashMethodOid}, {"amname", "hash"}, {"amtype", 'i'}});
+  rows.add_row({{"oid", kGinMethodOid}, {"amname", "gin"}, {"amtype", 'i'}});
 }
 
 void add_operator_class_rows(const Catalog&, RowBuilder& rows) {

@@ -72,6 +72,8 @@ void assign_type_limits(types::Type type, RowBuilder& rows) {
     rows.update_last_row({{"numeric_precision_radix", 10}});
   } else if (type.typmod != types::kNoTypmod && types::is_string_type(type.oid)) {
     rows.update_last_row({{"character_maximum_length", type.typmod - types::kTypmodOffset}});
+  } else if (type.typmod != types::kNoTypmod && types::is_bit_type(type.oid)) {
+    rows.update_last_row({{"character_maximum_length", type.typmod}});
   } else if (type.oid == types::kDate) {
     rows.update_last_row({{"datetime_precision", 0}});
   } else if (type.oid == types::kTime || type.oid == types::kTimestamp ||
@@ -141,7 +143,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] :
        list_visible_tables(rows, privilege::kAllOnTable & ~privilege::kSelect)) {
     for (const catalog::Index* index : table->list_indexes()) {
-      if (index->constraint_oid != kInvalidOid) {
+      if (index->constraint_oid != kInvalidOid && !index->is_exclusion) {
         add_constraint_row(catalog, *table, index->name, rows);
         rows.update_last_row(
             {{"constraint_type", index->is_primary_key() ? "PRIMARY KEY" : "UNIQUE"}});
@@ -159,21 +161,40 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
   }
 }
 
+const catalog::Index& get_parent_index(const Catalog& catalog, const catalog::ForeignKey& key) {
+  return *catalog.find_relation(key.parent_index_oid).index;
+}
+
+// Returns the 1-based position of each referenced column in the referenced index.
+std::vector<int> list_key_positions(const Catalog& catalog, const catalog::ForeignKey& key) {
+  const std::vector<catalog::AttributeNumber>& columns = get_parent_index(catalog, key).columns;
+  std::vector<int> positions;
+  positions.reserve(key.parent_columns.size());
+  for (const catalog::AttributeNumber number : key.parent_columns) {
+    positions.push_back(static_cast<int>(std::ranges::find(columns, number) - columns.begin()) + 1);
+  }
+  return positions;
+}
+
 void add_key_column_rows(const Catalog& catalog, RowBuilder& rows) {
-  const auto add_key = [&](const catalog::Table& table, const auto& key) {
+  const auto add_key = [&](const catalog::Table& table, const auto& key,
+                           const std::vector<int>& parent_positions) {
     for (int position = 0; const std::string& name : table.get_column_names(key.columns)) {
       add_constraint_row(catalog, table, key.name, rows);
+      if (!parent_positions.empty()) {
+        rows.update_last_row({{"position_in_unique_constraint", parent_positions[position]}});
+      }
       rows.update_last_row({{"column_name", name}, {"ordinal_position", ++position}});
     }
   };
   for (const auto& [oid, table] : list_visible_tables(rows, kColumnPrivileges)) {
     for (const catalog::Index* index : table->list_indexes()) {
-      if (index->constraint_oid != kInvalidOid) {
-        add_key(*table, *index);
+      if (index->constraint_oid != kInvalidOid && !index->is_exclusion) {
+        add_key(*table, *index, {});
       }
     }
     for (const catalog::ForeignKey& key : table->foreign_keys) {
-      add_key(*table, key);
+      add_key(*table, key, list_key_positions(catalog, key));
     }
   }
 }
@@ -197,12 +218,73 @@ void add_constraint_column_rows(const Catalog& catalog, RowBuilder& rows) {
       add_columns(check.name, *table, check.columns);
     }
     for (const catalog::Index* index : table->list_indexes()) {
-      if (index->constraint_oid != kInvalidOid) {
+      if (index->constraint_oid != kInvalidOid && !index->is_exclusion) {
         add_columns(index->name, *table, index->columns);
       }
     }
     for (const catalog::ForeignKey& key : table->foreign_keys) {
       add_columns(key.name, *catalog.find_table(key.parent_oid), key.parent_columns);
+    }
+  }
+}
+
+void add_referential_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
+  const std::string& database_name = rows.get_session().get_database_name();
+  for (const auto& [oid, table] :
+       list_visible_tables(rows, privilege::kAllOnTable & ~privilege::kSelect)) {
+    for (const catalog::ForeignKey& key : table->foreign_keys) {
+      rows.add_row({{"constraint_catalog", database_name},
+                    {"constraint_schema", catalog.find_schema(table->schema_oid)->name},
+                    {"constraint_name", key.name},
+                    {"match_option", key.is_match_full ? "FULL" : "NONE"},
+                    {"update_rule", get_action_name(key.update_action)},
+                    {"delete_rule", get_action_name(key.delete_action)}});
+      if (const catalog::Index& index = get_parent_index(catalog, key);
+          index.constraint_oid != kInvalidOid) {
+        rows.update_last_row(
+            {{"unique_constraint_catalog", database_name},
+             {"unique_constraint_schema",
+              catalog.find_schema(catalog.find_table(key.parent_oid)->schema_oid)->name},
+             {"unique_constraint_name", index.name}});
+      }
+    }
+  }
+}
+
+// Omits the sequences of identity columns.
+void add_sequence_rows(const Catalog& catalog, RowBuilder& rows) {
+  const Authorizer authorizer(rows.get_session());
+  for (const auto& [oid, sequence] : rows.list_sequences()) {
+    const catalog::Table* owner = catalog.find_table(sequence->owner_table_oid);
+    if ((owner != nullptr &&
+         owner->get_column(sequence->owner_column).identity != catalog::Identity::kNone) ||
+        !authorizer.has_privilege(oid, privilege::kAllOnSequence | privilege::kOwnership)) {
+      continue;
+    }
+    rows.add_row({{"sequence_catalog", rows.get_session().get_database_name()},
+                  {"sequence_schema", catalog.find_schema(sequence->schema_oid)->name},
+                  {"sequence_name", sequence->name},
+                  {"data_type", types::format_type(sequence->type_oid)},
+                  {"start_value", std::to_string(sequence->start_value)},
+                  {"minimum_value", std::to_string(sequence->minimum_value)},
+                  {"maximum_value", std::to_string(sequence->maximum_value)},
+                  {"increment", std::to_string(sequence->increment)}});
+    assign_type_limits(sequence->type_oid, rows);
+  }
+}
+
+void add_view_rows(const Catalog& catalog, RowBuilder& rows) {
+  const Authorizer authorizer(rows.get_session());
+  for (const auto& [oid, view] : list_visible_tables(rows)) {
+    if (!view->is_view()) {
+      continue;
+    }
+    add_table_row(catalog, *view, rows);
+    if (const auto text =
+            authorizer.has_privilege(oid, privilege::kOwnership)
+                ? display_view(*view, make_display_options(catalog, rows.get_session()))
+                : std::nullopt) {
+      rows.update_last_row({{"view_definition", *text}});
     }
   }
 }
@@ -239,8 +321,27 @@ void add_information_schema(VirtualTableRegistry& registry) {
            add_constraint_column_rows},
           {"key_column_usage", kInvalidOid,
            "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "
-           "^table_schema:name *table_name:name column_name:name ordinal_position:int4",
+           "^table_schema:name *table_name:name column_name:name ordinal_position:int4 "
+           "position_in_unique_constraint:int4",
            add_key_column_rows},
+          {"referential_constraints", kInvalidOid,
+           "constraint_catalog:name ^constraint_schema:name constraint_name:name "
+           "unique_constraint_catalog:name unique_constraint_schema:name "
+           "unique_constraint_name:name "
+           "match_option:varchar update_rule:varchar delete_rule:varchar",
+           add_referential_constraint_rows},
+          {"sequences", kInvalidOid,
+           "sequence_catalog:name ^sequence_schema:name *sequence_name:name data_type:varchar "
+           "numeric_precision:int4 numeric_precision_radix:int4 numeric_scale:int4 "
+           "start_value:varchar minimum_value:varchar maximum_value:varchar increment:varchar "
+           "cycle_option:varchar=NO",
+           add_sequence_rows},
+          {"views", kInvalidOid,
+           "table_catalog:name ^table_schema:name *table_name:name view_definition:varchar "
+           "check_option:varchar=NONE is_updatable:varchar=NO is_insertable_into:varchar=NO "
+           "is_trigger_updatable:varchar=NO is_trigger_deletable:varchar=NO "
+           "is_trigger_insertable_into:varchar=NO",
+           add_view_rows},
       });
 }
 

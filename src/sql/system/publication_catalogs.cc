@@ -21,7 +21,8 @@ std::vector<PublishedTable> list_published_tables(const Catalog& catalog,
                                                   const catalog::Publication& publication) {
   std::vector<PublishedTable> tables;
   for (const auto& [oid, table] : iterate_with_yields(catalog.list_tables())) {
-    if (publication.includes_schema(table->schema_oid) && !table->is_view()) {
+    if (publication.includes_schema(table->schema_oid) && !table->is_view() &&
+        !table->is_unlogged) {
       tables.push_back({table.get()});
     } else if (const catalog::PublicationTable* entry = publication.find_table(oid)) {
       tables.push_back({table.get(), entry->columns, get_row_filter(*entry)});

@@ -148,6 +148,8 @@ inline constexpr Oid kPublicationTableCatalogOid = 6106;
 
 inline constexpr Oid kHeapMethodOid = 2;
 inline constexpr Oid kBtreeMethodOid = 403;
+inline constexpr Oid kHashMethodOid = 405;
+inline constexpr Oid kGinMethodOid = 2742;
 
 // `visitor` receives each of rows.list_tables() and the OID of its first column (see ColumnIndex).
 void visit_column_oids(const catalog::Catalog& catalog, const RowBuilder& rows,
@@ -166,6 +168,8 @@ Oid get_type_collation(const types::TypeInfo& type);
 
 // Returns the default btree operator class for `type`, which has the OID of its input type.
 Oid get_operator_class(Oid type);
+
+std::string_view get_action_name(catalog::ReferentialAction action);
 
 // Returns the result of pg_get_indexdef.
 std::string format_index_definition(const catalog::Table& table, const catalog::Index& index,

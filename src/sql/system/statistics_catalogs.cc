@@ -62,7 +62,9 @@ void add_stats_rows(const catalog::Catalog& catalog, RowBuilder& rows) {
   const Authorizer authorizer(rows.get_session());
   for (const auto& [oid, table] : rows.list_tables()) {
     const catalog::StatisticsPtr statistics = find_statistics(*table, rows.get_session());
-    if (!statistics || !authorizer.has_privilege(oid, privilege::kSelect) ||
+    if (!statistics ||
+        !authorizer.has_privilege(
+            oid, table->has_row_security ? privilege::kOwnership : privilege::kSelect) ||
         !authorizer.has_privilege(table->schema_oid, privilege::kUsage)) {
       continue;
     }

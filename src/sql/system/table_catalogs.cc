@@ -48,17 +48,25 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
       continue;
     }
     const auto indexes = table->list_indexes();
+    const char persistence = table->is_unlogged ? 'u' : 'p';
     rows.update_last_row({{"relam", kHeapMethodOid},
                           {"relfilenode", table->storage_id},
                           {"relhasindex", !indexes.empty()},
                           {"relchecks", table->checks.size()},
                           {"relhastriggers", has_triggers(*table)},
                           {"relreplident", table->replica_identity},
+                          {"relpersistence", persistence},
+                          {"relrowsecurity", table->has_row_security},
                           {"relfrozenxid", rows.get_frozen_xid()}});
     assign_size_estimates(*table, rows);
     for (const catalog::Index* index : indexes) {
       add_class(*index, table->schema_oid, 'i', list_all_columns(*index).size());
-      rows.update_last_row({{"relam", kBtreeMethodOid}, {"relfilenode", index->storage_id}});
+      rows.update_last_row(
+          {{"relam", index->is_inverted()                           ? kGinMethodOid
+                     : index->method == catalog::IndexMethod::kHash ? kHashMethodOid
+                                                                    : kBtreeMethodOid},
+           {"relfilenode", index->storage_id},
+           {"relpersistence", persistence}});
     }
   }
   for (const auto& [oid, type] : iterate_with_yields(catalog.get_composite_types())) {
@@ -67,6 +75,10 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
   }
   for (const auto& [oid, sequence] : rows.list_sequences()) {
     add_class(*sequence, sequence->schema_oid, 'S', 0);
+    if (const catalog::Table* owner = catalog.find_table(sequence->owner_table_oid);
+        owner != nullptr && owner->is_unlogged) {
+      rows.update_last_row({{"relpersistence", 'u'}});
+    }
   }
 }
 
@@ -96,6 +108,7 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, type] : iterate_with_yields(catalog.get_composite_types())) {
     for (const catalog::Column& column : type->columns) {
       add_attribute(oid, column.number, {column.name, column.type});
+      rows.update_last_row({{"attisdropped", column.is_dropped}});
     }
   }
   for (const auto& [oid, table] : rows.list_tables()) {
@@ -174,7 +187,8 @@ void add_index_rows(const Catalog&, RowBuilder& rows) {
                     {"indrelid", oid},
                     {"indnatts", list_all_columns(*index).size()},
                     {"indnkeyatts", column_count},
-                    {"indisunique", index->is_unique},
+                    {"indisunique", index->is_unique_key()},
+                    {"indisexclusion", index->is_exclusion},
                     {"indisprimary", index->is_primary_key()},
                     {"indisreplident", index->oid == table->replica_identity_index_oid},
                     {"indkey", Cell(list_all_columns(*index), 0)},
@@ -205,7 +219,10 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] : rows.list_tables()) {
     for (const catalog::Index* index : table->list_indexes()) {
       if (index->constraint_oid != kInvalidOid) {
-        add_constraint(*table, index->constraint_oid, *index, index->is_primary_key() ? 'p' : 'u');
+        add_constraint(*table, index->constraint_oid, *index,
+                       index->is_primary_key() ? 'p'
+                       : index->is_exclusion   ? 'x'
+                                               : 'u');
         rows.update_last_row({{"conindid", index->oid}});
       }
     }
@@ -270,6 +287,7 @@ void add_table_view_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"tablename", table->name},
                   {"tableowner", get_owner_name(catalog, oid)},
                   {"hastriggers", has_triggers(*table)},
+                  {"rowsecurity", table->has_row_security},
                   {"hasindexes", !table->list_indexes().empty()}});
   }
 }

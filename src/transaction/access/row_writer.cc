@@ -2,6 +2,7 @@
 
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
+#include "transaction/inverted_index.h"
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
 #include "transaction/primary_state.h"
@@ -146,6 +147,10 @@ void RowWriter::add_row(const catalog::Table& table, const RowValues& values,
       {is_rewrite ? EntryType::kPut : EntryType::kInsert, table.oid, locked.key,
        RowEncoder(context_, table).encode_row(values)});
   for (const catalog::Index& index : table.indexes) {
+    if (index.is_inverted()) [[unlikely]] {
+      replace_tokens(table, index, /*old_row=*/nullptr, locked.key, &values);
+      continue;
+    }
     const IndexEntry entry = make_index_entry(table, index, values, locked.key, evaluator);
     if (entry.key.size() > kMaxKeySize) {
       check_key_size(entry.key, {locked.key, make_old_key(index)});
@@ -238,9 +243,39 @@ std::string_view RowWriter::write_update(const catalog::Table& table, const Lock
   return new_row;
 }
 
+// Writes only the entries that differ. Either version of the row can be null.
+void RowWriter::replace_tokens(const catalog::Table& table, const catalog::Index& index,
+                               const LockedRow* old_row, std::string_view new_key,
+                               const RowValues* new_values) {
+  const auto list_tokens = [&](const RowValues* values) {
+    return values != nullptr
+               ? list_row_tokens(table, index, *values, context_.get_options().index_evaluator)
+               : std::vector<int64_t>();
+  };
+  const std::vector<int64_t> old_tokens =
+      list_tokens(old_row != nullptr ? &old_row->values : nullptr);
+  const std::vector<int64_t> new_tokens = list_tokens(new_values);
+  const bool keeps_key = old_row != nullptr && old_row->key == new_key;
+  for (const int64_t token : old_tokens) {
+    runtime::yield_if_due();
+    if (!keeps_key || !std::ranges::binary_search(new_tokens, token)) {
+      remove_index_entry(index, make_token_entry(index, token, old_row->key));
+    }
+  }
+  for (const int64_t token : new_tokens) {
+    runtime::yield_if_due();
+    if (!keeps_key || !std::ranges::binary_search(old_tokens, token)) {
+      add_new_index_key(table, index, make_token_entry(index, token, new_key), new_key);
+    }
+  }
+}
+
 void RowWriter::update_index_entry(const catalog::Table& table, const catalog::Index& index,
                                    const LockedRow& row, std::string_view new_key,
                                    const RowValues& new_values) {
+  if (index.is_inverted()) [[unlikely]] {
+    return replace_tokens(table, index, &row, new_key, &new_values);
+  }
   IndexEvaluator* evaluator = context_.get_options().index_evaluator;
   const auto old_entry = find_index_entry(table, index, row);
   // A row may remain without an entry only under its old key, which the build has yet to reach.
@@ -277,7 +312,9 @@ void RowWriter::delete_row(const catalog::Table& table, const LockedRow& row) {
   context_.get_write_state().get_write_set().add_write(
       {EntryType::kDelete, table.oid, old.key, std::nullopt, old.value});
   for (const catalog::Index& index : table.indexes) {
-    if (const auto entry = find_index_entry(table, index, row)) {
+    if (index.is_inverted()) [[unlikely]] {
+      replace_tokens(table, index, &row, {}, /*new_values=*/nullptr);
+    } else if (const auto entry = find_index_entry(table, index, row)) {
       remove_index_entry(index, *entry);
     }
   }

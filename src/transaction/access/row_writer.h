@@ -49,6 +49,9 @@ class RowWriter {
   void update_index_entry(const catalog::Table& table, const catalog::Index& index,
                           const LockedRow& row, std::string_view new_key,
                           const RowValues& new_values);
+  void replace_tokens(const catalog::Table& table, const catalog::Index& index,
+                      const LockedRow* old_row, std::string_view new_key,
+                      const RowValues* new_values);
   bool try_log_entry(const catalog::Index& index, const IndexEntry& entry);
   std::optional<IndexEntry> find_index_entry(const catalog::Table& table,
                                              const catalog::Index& index, const LockedRow& row);

@@ -4,6 +4,7 @@
 #include "transaction/bulk/table_loader.h"
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
+#include "transaction/inverted_index.h"
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
 #include "transaction/primary_state.h"
@@ -70,13 +71,14 @@ void SchemaWriter::build_index(const catalog::Table& table, const catalog::Index
   const auto scan = reader_.open_latest_scan(table);
   for (TableRow row; scan->read_row(row); ++progress.done_count) {
     context_.get_write_state().spill_if_due();
-    const IndexEntry entry =
-        make_index_entry(table, index, row.values, row.key, context_.get_options().index_evaluator);
-    check_key_size(entry.key, {row.key});
-    if (!writer_.add_index_entry(entry)) {
-      throw_unique_violation(*visibility_.get_catalog(), context_.get_options().index_evaluator,
-                             table, index, row.values, /*is_index_build=*/true);
-    }
+    IndexEvaluator* evaluator = context_.get_options().index_evaluator;
+    visit_index_entries(table, index, row.values, row.key, evaluator, [&](const IndexEntry& entry) {
+      check_key_size(entry.key, {row.key});
+      if (!writer_.add_index_entry(entry)) {
+        throw_unique_violation(*visibility_.get_catalog(), evaluator, table, index, row.values,
+                               /*is_index_build=*/true);
+      }
+    });
   }
 }
 
@@ -135,7 +137,12 @@ std::optional<std::string> SchemaWriter::merge_change_log(const catalog::Table& 
       return std::string(log->get_key());
     }
     const RowValues values = row->value ? keys_.decode_locked_row(table, *row).values : RowValues();
-    if (!row->value || make_index_entry(table, index, values, row_key, evaluator) != entry) {
+    bool has_entry = false;
+    if (row->value) {
+      visit_index_entries(table, index, values, row_key, evaluator,
+                          [&](const IndexEntry& each) { has_entry |= each == entry; });
+    }
+    if (!has_entry) {
       writer_.remove_index_entry(index, entry);
     } else if (stored->value != entry.value &&
                !writer_.add_new_index_key(table, index, entry, row_key)) {
@@ -166,6 +173,11 @@ std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& ta
       continue;
     }
     row.values = keys_.decode_locked_row(table, *locked).values;
+    if (index.is_inverted()) {
+      visit_index_entries(table, index, row.values, row.key, evaluator,
+                          [&](const IndexEntry& entry) { writer_.add_index_entry(entry); });
+      continue;
+    }
     const IndexEntry entry =
         skips_conflicts ? try_make_index_entry(table, index, row.values, row.key, evaluator)
                               .value_or(IndexEntry())

@@ -14,7 +14,7 @@ Applier::Applier(storage::Store& store, catalog::History& history)
       history_(history),
       stored_lsn_(store.get_applied_lsn()),
       values_(store, batch_),
-      stager_(store, batch_, values_) {
+      stager_(store, batch_, values_, notifications_) {
   history_.set_change_reader([&store](Lsn lsn) {
     runtime::yield_if_due(runtime::Interrupts::kNone);
     std::string changes;
@@ -93,6 +93,8 @@ void Applier::apply_entries(const wal::Record& record) {
       }
     } else if (entry->type == EntryType::kCatalogChange) {
       catalog_changes += entry->value;
+    } else if (entry->type == EntryType::kNotification) {
+      notifications_.add_notification(entry->value, record.end_lsn);
     } else {
       values_.apply_entry(*entry, record.end_lsn);
     }

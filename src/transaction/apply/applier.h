@@ -6,6 +6,7 @@
 #include "catalog/history.h"
 #include "transaction/apply/chunk_stager.h"
 #include "transaction/apply/load_tracker.h"
+#include "transaction/apply/notification_hub.h"
 #include "transaction/apply/statistics_registry.h"
 #include "transaction/apply/xid_tracker.h"
 #include "wal/record.h"
@@ -42,6 +43,7 @@ class Applier {
   Lsn get_stored_lsn() const { return stored_lsn_; }
   const catalog::CatalogPtr& get_catalog() const { return catalog_; }
   ValueReclaimer& get_value_reclaimer() { return values_; }
+  NotificationHub& get_notification_hub() { return notifications_; }
 
  private:
   void apply_entries(const wal::Record& record);
@@ -56,6 +58,7 @@ class Applier {
   catalog::CatalogPtr catalog_;
   storage::Batch batch_;
   ValueReclaimer values_;
+  NotificationHub notifications_{stored_lsn_, {}};
   ChunkStager stager_;
   LoadTracker loads_{store_, batch_, statistics_};
   XidTracker xids_{store_};

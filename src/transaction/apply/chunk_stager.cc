@@ -53,8 +53,9 @@ bool has_storage(const catalog::Catalog& catalog, StorageId storage_id) {
 
 }  // namespace
 
-ChunkStager::ChunkStager(const storage::Store& store, storage::Batch& batch, ValueReclaimer& values)
-    : store_(store), batch_(batch), values_(values) {
+ChunkStager::ChunkStager(const storage::Store& store, storage::Batch& batch, ValueReclaimer& values,
+                         NotificationHub& notifications)
+    : store_(store), batch_(batch), values_(values), notifications_(notifications) {
   visit_system_values(store, SystemKey::kOpenTransaction, [&](ByteReader reader) {
     const auto begin_lsn = reader.read_fixed<Lsn>();
     open_transactions_[begin_lsn] = {read_storage_ids(reader), read_storage_ids(reader),
@@ -92,6 +93,9 @@ void ChunkStager::add_chunk(Lsn begin_lsn, std::string_view entries,
       is_state_changed = true;
     }
     if (!type) {
+      if (entry->type == EntryType::kNotification) {
+        notifications_.add_chunk_notification(begin_lsn, entry->value);
+      }
       values_.apply_entry(*entry, lsn);
       continue;
     }
@@ -135,6 +139,7 @@ ChunkStager::OpenTransaction ChunkStager::take_open_transaction(Lsn begin_lsn, L
 
 std::string ChunkStager::commit_transaction(Lsn begin_lsn, Lsn lsn) {
   values_.end_chunked_transaction(begin_lsn, lsn, /*is_committed=*/true);
+  notifications_.commit_chunked_transaction(begin_lsn, lsn);
   OpenTransaction transaction = take_open_transaction(begin_lsn, lsn);
   if (!transaction.staged_storage_ids.empty()) {
     overlays_.push_back({begin_lsn, lsn, std::move(transaction.staged_storage_ids)});
@@ -145,6 +150,7 @@ std::string ChunkStager::commit_transaction(Lsn begin_lsn, Lsn lsn) {
 
 void ChunkStager::abort_transaction(Lsn begin_lsn, Lsn lsn) {
   values_.end_chunked_transaction(begin_lsn, lsn, /*is_committed=*/false);
+  notifications_.abort_chunked_transaction(begin_lsn);
   const OpenTransaction transaction = take_open_transaction(begin_lsn, lsn);
   if (!transaction.staged_storage_ids.empty()) {
     batch_.erase_range(storage::make_prefix_range(make_staging_prefix(begin_lsn)));
@@ -156,6 +162,7 @@ void ChunkStager::abort_transaction(Lsn begin_lsn, Lsn lsn) {
 
 void ChunkStager::abort_open_transactions(Lsn lsn) {
   values_.abort_open_transactions(lsn);
+  notifications_.abort_chunked_transactions();
   while (!open_transactions_.empty()) {
     abort_transaction(open_transactions_.begin()->first, lsn);
   }

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "transaction/apply/notification_hub.h"
 #include "transaction/apply/value_reclaimer.h"
 #include "transaction/overlay.h"
 #include "transaction/record/commit_record.h"
@@ -16,7 +17,8 @@ namespace walshift::transaction {
 // For one thread. All methods only add to `batch`.
 class ChunkStager {
  public:
-  ChunkStager(const storage::Store& store, storage::Batch& batch, ValueReclaimer& values);
+  ChunkStager(const storage::Store& store, storage::Batch& batch, ValueReclaimer& values,
+              NotificationHub& notifications);
 
   // `lsn` is the end of the record. `catalog` is the newest committed one.
   void add_chunk(Lsn begin_lsn, std::string_view entries, const catalog::Catalog& catalog, Lsn lsn);
@@ -53,6 +55,7 @@ class ChunkStager {
   const storage::Store& store_;
   storage::Batch& batch_;
   ValueReclaimer& values_;
+  NotificationHub& notifications_;
   std::map<Lsn, OpenTransaction> open_transactions_;  // By begin LSN.
   std::vector<Overlay> overlays_;                     // In commit order.
   absl::flat_hash_set<std::string> drained_keys_;     // By drain_key, in the unwritten batch.

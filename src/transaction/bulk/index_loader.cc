@@ -10,6 +10,7 @@
 #include "transaction/bulk/worker_group.h"
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
+#include "transaction/inverted_index.h"
 #include "transaction/keys.h"
 #include "transaction/primary_state.h"
 #include "transaction/value/value_keys.h"
@@ -131,14 +132,16 @@ void IndexLoader::load_index(bool checks_key_size) try {
     uint64_t row_count = 0;
     uint64_t entry_count = 0;
     scans.read_rows([&](const TableRow& row) {
-      const IndexEntry entry = make_index_entry(table_, index_, row.values, row.key, evaluator);
-      if (checks_key_size) {
-        check_key_size(entry.key, {row.key});
-      }
-      if (entry.key > loaded.last_key) {
-        input.add_entry(entry.key, entry.value);
-        ++entry_count;
-      }
+      visit_index_entries(table_, index_, row.values, row.key, evaluator,
+                          [&](const IndexEntry& entry) {
+                            if (checks_key_size) {
+                              check_key_size(entry.key, {row.key});
+                            }
+                            if (entry.key > loaded.last_key) {
+                              input.add_entry(entry.key, entry.value);
+                              ++entry_count;
+                            }
+                          });
       if (++row_count % kProgressRowCount == 0) {
         report_progress(kProgressRowCount);
       }

@@ -28,6 +28,7 @@ unsigned get_field_mask(EntryType type) {
     case EntryType::kSessionTag:
     case EntryType::kWritePublications:
     case EntryType::kOrigin:
+    case EntryType::kNotification:
       return kValue;
     case EntryType::kInsert:
       return kTableOid | kKey | kValue;
@@ -66,6 +67,7 @@ std::optional<storage::MutationType> get_mutation_type(EntryType type) {
     case EntryType::kPutValue:
     case EntryType::kRetireValue:
     case EntryType::kOrigin:
+    case EntryType::kNotification:
       break;
   }
   return std::nullopt;

@@ -62,6 +62,9 @@ enum class EntryType : uint8_t {
 
   // From format 4, in rich records only: the replication origin of the changes after it.
   kOrigin,  // value (see decode_origin)
+
+  // From format 4, in both kinds of record.
+  kNotification,  // value (see notification.h)
 };
 
 // Returns nullopt for an entry that changes no row, index entry or counter.

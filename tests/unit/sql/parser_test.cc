@@ -3,10 +3,22 @@
 #include <gtest/gtest.h>
 
 #include "sql/parser/lexer.h"
+#include "sql/parser/unread_fields.h"
 #include "tests/unit/common/test_support.h"
 
 namespace walshift::sql {
 namespace {
+
+TEST(ParserTest, RefusesAClauseUntilItIsRead) {
+  const auto root = parse_sql("DELETE FROM t WHERE a RETURNING b").at(0).root;
+  for (const char* field_name : {"relation", "whereClause", "returningList"}) {
+    EXPECT_THROW(reject_unread_fields(*root), Error);
+    const Node& field = (*root)[field_name];
+    EXPECT_THROW(reject_unread_fields(*root), Error);
+    mark_fields_read(field);
+  }
+  reject_unread_fields(*root);
+}
 
 TEST(ParserTest, SplitsStatements) {
   EXPECT_TRUE(parse_sql(" ; -- comment").empty());
