@@ -8,27 +8,30 @@ void Consensus::schedule_election(TimePoint earliest_time) {
   // A member without a vote stands too, but last, because it may have the only log that can win.
   // Voters with cold caches follow the warm ones, and then those that would refuse or delay writes.
   const NodeId node_id = configuration_.node_id;
-  const auto earlier_count = std::ranges::count_if(membership_.members, [&](const Member& member) {
-    return !member.is_non_voter() && stands_earlier(membership_, member.id, node_id);
-  });
+  const auto earlier_count =
+      std::ranges::count_if(cluster_.get_logged_membership().members, [&](const Member& member) {
+        return !member.is_non_voter() &&
+               stands_earlier(cluster_.get_logged_membership(), member.id, node_id);
+      });
   const bool has_replay_backlog =
       commit_lsn_ > environment_.get_replay_progress().applied_lsn + kReplayLagMargin;
   const int round = environment_.is_disk_full() || has_replay_backlog ||
                             resignation_policy_.has_resigned(earliest_time)
                         ? 2
-                    : has_cold_caches_ ? 1
-                                       : 0;
+                    : fitness_.has_cold_caches() ? 1
+                                                 : 0;
   const auto rank =
-      earlier_count +
-      round * std::ranges::count_if(membership_.members, std::not_fn(&Member::is_non_voter));
+      earlier_count + round * std::ranges::count_if(cluster_.get_logged_membership().members,
+                                                    std::not_fn(&Member::is_non_voter));
   timer_deadline_ =
       std::max({earliest_time, primary_timeout_at_, resignation_policy_.get_earliest_candidacy()}) +
-      (membership_.has_voter(node_id) ? rank * configuration_.heartbeat_interval / 10
-                                      : get_lease_duration());
+      (cluster_.get_logged_membership().has_voter(node_id)
+           ? rank * configuration_.heartbeat_interval / 10
+           : get_lease_duration());
 }
 
 void Consensus::handle_state_saved(Duration sync_duration, TimePoint now) {
-  if ((is_voter_ || is_provisional_voter_) && !is_primary()) {
+  if ((disk_.is_voter() || disk_.is_provisional_voter()) && !is_primary()) {
     primary_timeout_at_ = std::max(
         primary_timeout_at_, now + std::min(3 * sync_duration, configuration_.election_timeout));
     timer_deadline_ = std::max(timer_deadline_, primary_timeout_at_);
@@ -55,11 +58,11 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
   if (kind == VoteKind::kSurvivorVote) {
     survivor_election_deadline_ = now + configuration_.get_stall_timeout();
   }
-  degradation_policy_.begin_election(kind == VoteKind::kTransfer, has_cold_caches_, now);
+  degradation_policy_.begin_election(kind == VoteKind::kTransfer, fitness_.has_cold_caches(), now);
   election_cause_ = kind == VoteKind::kTransfer    ? "the previous primary transferred leadership"
                     : catch_up_lsn_ == kInvalidLsn ? "no primary was found after startup"
                                                    : "no heartbeat from the previous primary";
-  for (auto& [id, member] : members_) {
+  for (auto& [id, member] : cluster_.get_states()) {
     member.pre_vote_requested_at = member.vote_requested_at = kNever;
   }
   schedule_election(now + configuration_.heartbeat_interval);
@@ -71,9 +74,9 @@ void Consensus::start_election(VoteKind kind, TimePoint now) {
 void Consensus::count_votes(TimePoint now) {
   // Until the record that took its vote commits, a non-voter can have the only log that wins. It
   // always sends pre-votes, because a later record can make a rebooted peer wait for its log end.
-  const bool is_excluded =
-      membership_.has_non_voter(configuration_.node_id) && is_membership_committed();
-  if (is_excluded || !can_be_elected_) {
+  const bool is_excluded = cluster_.get_logged_membership().has_non_voter(configuration_.node_id) &&
+                           is_membership_committed();
+  if (is_excluded || !fitness_.can_be_elected()) {
     return;
   }
   // Votes expire, so that a voter that loses its disk knows when they can no longer be counted.
@@ -88,18 +91,21 @@ void Consensus::count_votes(TimePoint now) {
   // lack its Witness, so after a restart of all nodes its disk may be older unnoticed;
   // waiting a while for unanimity lets the node with the newest log win.
   const bool needs_unanimity =
-      state_.term == 0 ||
-      (catch_up_lsn_ == kInvalidLsn && now < became_voter_at_ + configuration_.election_timeout);
+      state_.term == 0 || (catch_up_lsn_ == kInvalidLsn &&
+                           now < disk_.get_voter_start_time() + configuration_.election_timeout);
   const auto is_unanimous = [&] {
-    return has_quorum(membership_, Quorum::kUnanimous, [&](const MemberState& peer) {
-      return has_pre_voted(peer) || (peer.is_recovering && state_.term > 0);
-    });
+    return cluster_.has_quorum(
+        cluster_.get_logged_membership(), Quorum::kUnanimous, [&](const MemberState& peer) {
+          return has_pre_voted(peer) || (peer.is_recovering && state_.term > 0);
+        });
   };
-  const bool can_vote = can_vote_for(environment_.get_insert_position());
-  if (can_vote && is_candidate_ && has_quorum(membership_, Quorum::kElection, has_voted)) {
+  const bool can_vote = disk_.can_vote_for(environment_.get_insert_position());
+  if (can_vote && is_candidate_ &&
+      cluster_.has_quorum(cluster_.get_logged_membership(), Quorum::kElection, has_voted)) {
     become_primary(now);
   } else if (can_vote && pre_vote_started_at_ &&
-             has_quorum(membership_, Quorum::kElection, has_pre_voted) &&
+             cluster_.has_quorum(cluster_.get_logged_membership(), Quorum::kElection,
+                                 has_pre_voted) &&
              (!needs_unanimity || is_unanimous())) {
     start_election(VoteKind::kVote, now);
   } else {
@@ -122,9 +128,9 @@ void Consensus::process_message(MemberState& sender, const VoteRequest& request,
   sender.reported_log_end = request.log_end;
   sender.pre_vote_received_at = request.kind == VoteKind::kPreVote ? now : kNever;
   const bool is_granted =
-      (can_vote_for(request.log_end) ||
+      (disk_.can_vote_for(request.log_end) ||
        (request.kind == VoteKind::kSurvivorVote && has_trusted_disk())) &&
-      !is_in_conflicting_history(request.log_end) &&
+      !history_.is_in_conflicting_history(request.log_end) &&
       (request.kind == VoteKind::kPreVote ? decide_pre_vote(sender.id, request, now)
                                           : decide_vote(sender.id, request, now));
   send_message(sender.id, VoteReply{state_.term, request, is_granted});
@@ -140,7 +146,7 @@ bool Consensus::decide_pre_vote(NodeId candidate_id, const VoteRequest& request,
   // The worse one defers, but once only, because the other may be unable to reach a quorum.
   const bool is_candidate_preferred =
       !pre_vote_started_at_ || request.log_end > log_end ||
-      stands_earlier(membership_, candidate_id, configuration_.node_id);
+      stands_earlier(cluster_.get_logged_membership(), candidate_id, configuration_.node_id);
   if (is_candidate_preferred && deferred_term_ < request.term) {
     deferred_term_ = request.term;
     pre_vote_started_at_.reset();

@@ -11,14 +11,15 @@ void Consensus::force_election(TimePoint now) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot force an election: node id {} is the primary", primary_id_);
   }
-  if (is_removed_ || !can_be_elected_ || state_.has_unrelated_log ||
+  if (is_removed_ || !fitness_.can_be_elected() || state_.has_unrelated_log ||
       environment_.get_insert_position().term == 0) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot force an election: this node has no usable data");
   }
-  load_membership();
+  cluster_.load_membership();
   // The absent members could otherwise be a commit quorum, with a primary of their own.
-  if (!has_quorum(announced_membership_, Quorum::kElection, &MemberState::is_connected)) {
+  if (!cluster_.has_quorum(cluster_.get_announced_membership(), Quorum::kElection,
+                           &MemberState::is_connected)) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 "cannot force an election: this node does not reach a majority of the members");
   }
@@ -32,22 +33,25 @@ void Consensus::continue_forced_start(TimePoint now) {
   const bool is_restored =
       get_history_epoch(state_.term) == get_history_epoch(environment_.get_insert_position().term);
   if (is_restored) {
-    if (!has_quorum(membership_, Quorum::kCommit, &MemberState::has_replied)) {
+    if (!cluster_.has_quorum(cluster_.get_logged_membership(), Quorum::kCommit,
+                             &MemberState::has_replied)) {
       return;
     }
     forced_start_deadline_ =
         std::min(forced_start_deadline_, now + configuration_.election_timeout);
     if (now < forced_start_deadline_ &&
-        !has_quorum(membership_, Quorum::kUnanimous, &MemberState::has_replied)) {
+        !cluster_.has_quorum(cluster_.get_logged_membership(), Quorum::kUnanimous,
+                             &MemberState::has_replied)) {
       return;
     }
     state_.term = get_next_epoch_term(state_.term);
   }
   become_forced_primary(now);
-  if (membership_.has_non_voter(configuration_.node_id)) {
-    append_membership(membership_.make_only_voter(configuration_.node_id), now);
-  } else if (const Membership next = membership_.restore_demoted_voters();
-             next.members != membership_.members) {
+  if (cluster_.get_logged_membership().has_non_voter(configuration_.node_id)) {
+    append_membership(cluster_.get_logged_membership().make_only_voter(configuration_.node_id),
+                      now);
+  } else if (const Membership next = cluster_.get_logged_membership().restore_demoted_voters();
+             next.members != cluster_.get_logged_membership().members) {
     // A demoted node can be the only other survivor, and its restoration would need the lost ones.
     append_membership(next, now);
   }
@@ -69,60 +73,27 @@ void Consensus::become_forced_primary(TimePoint now) {
 
 // Only a forced primary can lack WAL that was committed.
 void Consensus::clamp_durable_lsns(Lsn primary_end_lsn) {
-  for (auto& [id, member] : members_) {
+  for (auto& [id, member] : cluster_.get_states()) {
     member.durable_lsn = std::min(member.durable_lsn, primary_end_lsn);
     member.highest_durable_lsn = std::min(member.highest_durable_lsn, primary_end_lsn);
     member.epoch_report.durable_lsn = std::min(member.epoch_report.durable_lsn, primary_end_lsn);
   }
 }
 
-std::optional<HistoryConflict> Consensus::find_conflict(const wal::TermHistory& history,
-                                                        Lsn common_end_lsn) const {
-  using enum HistoryConflict::Kind;
-  const wal::LogPosition end = environment_.get_insert_position();
-  if (history.get_entries().back().term == mismatched_term_) {
-    return HistoryConflict{kUnrelated, kInvalidLsn, end.lsn};
-  }
-  if (common_end_lsn == end.lsn) {
-    return std::nullopt;
-  }
-  if (common_end_lsn < commit_lsn_) {
-    return HistoryConflict{kCommitted, common_end_lsn, commit_lsn_};
-  }
-  // An elected primary has every commit, but a forced one proves nothing about the tail, and after
-  // a reboot commit_lsn_ can be lower than it was.
-  const auto next_entry =
-      std::ranges::upper_bound(history.get_entries(), end.term, {}, &wal::TermHistory::Entry::term);
-  if (common_end_lsn < witness_.inherited_end_lsn && next_entry != history.get_entries().end() &&
-      get_history_epoch(next_entry->term) >
-          get_history_epoch(history.get_term_at(common_end_lsn))) {
-    return HistoryConflict{kPossiblyCommitted, common_end_lsn, witness_.inherited_end_lsn};
-  }
-  if (environment_.is_inside_record(common_end_lsn)) {
-    return HistoryConflict{kUnrelated, kInvalidLsn, end.lsn};
-  }
-  return std::nullopt;
-}
-
 // The conflict is not durable, and the node keeps its vote: if an election quorum is in conflict
 // with one primary, that primary has committed nothing, and the quorum replaces it.
 void Consensus::enter_conflict(const HistoryConflict& conflict) {
-  conflict_ = conflict;
+  history_.set_conflict(conflict);
   catch_up_lsn_ = kInvalidLsn;
-  recovery_target_lsn_.reset();
+  disk_.clear_recovery_target();
 }
 
 void Consensus::report_log_mismatch() {
-  mismatched_term_ = state_.term;
+  history_.set_mismatched_term(state_.term);
   if (catch_up_lsn_ != kInvalidLsn) {
     witness_.mismatched_term = state_.term;
   }
   primary_id_ = kNoNode;
-}
-
-bool Consensus::is_in_conflicting_history(wal::LogPosition position) const {
-  return conflict_ && position.term > environment_.get_insert_position().term &&
-         primary_history_.get_term_at(position.lsn) == position.term;
 }
 
 // The only voter elects itself without asking anybody. If it has started from an empty or older
@@ -130,15 +101,15 @@ bool Consensus::is_in_conflicting_history(wal::LogPosition position) const {
 // term histories would miss that. This state is durable for the same reason.
 bool Consensus::detect_unrelated_log(const Membership& peer_membership, TimePoint now) {
   const auto is_unknown_voter = [&](const Member& member) {
-    return member.id > membership_.highest_id && member.state != VotingState::kLearner &&
-           !member.is_non_voter();
+    return member.id > cluster_.get_logged_membership().highest_id &&
+           member.state != VotingState::kLearner && !member.is_non_voter();
   };
-  if (state_.is_recovering || !is_only_voter() || peer_membership.version == 0 ||
+  if (state_.is_recovering || !cluster_.is_only_voter() || peer_membership.version == 0 ||
       std::ranges::none_of(peer_membership.members, is_unknown_voter)) {
     return false;
   }
   step_down(now);
-  mark_disk_outdated("its WAL is not that of the cluster");
+  disk_.mark_disk_outdated("its WAL is not that of the cluster");
   state_.has_unrelated_log = true;
   save_state();
   stop_for_unrelated_log();

@@ -8,23 +8,22 @@ namespace walshift::consensus {
 
 void Consensus::become_primary(TimePoint now) {
   step_down(now);
-  become_voter();
-  conflict_.reset();
+  disk_.become_voter();
+  history_.set_conflict(std::nullopt);
   primary_id_ = configuration_.node_id;
   forwarder_id_ = kNoNode;
   environment_.begin_term(state_.term);
-  primary_history_ = environment_.get_term_history();
-  primary_history_.clear_memberships();
-  set_announced_membership(membership_);
-  for (auto& [id, member] : members_) {
+  history_.begin_term();
+  cluster_.set_announced_membership(cluster_.get_logged_membership());
+  for (auto& [id, member] : cluster_.get_states()) {
     member.progress = {.acknowledged_at = now, .sampled_at = now};
   }
   degradation_policy_.begin_term();
   resignation_policy_.begin_term();
   raise_cluster_version();
-  if (membership_.version == 0) {
+  if (cluster_.get_logged_membership().version == 0) {
     // From now on, an edit of a configuration file cannot change a quorum.
-    append_membership(membership_.finish_change(), now);
+    append_membership(cluster_.get_logged_membership().finish_change(), now);
   }
   run_primary_timer(now);
 }
@@ -44,7 +43,7 @@ void Consensus::step_down(TimePoint now) {
   primary_id_ = kNoNode;
   transfer_.reset();
   is_forced_primary_ = false;
-  for (auto& [id, member] : members_) {
+  for (auto& [id, member] : cluster_.get_states()) {
     member.progress = {};
   }
   schedule_election(now + get_lease_duration());
@@ -57,20 +56,24 @@ void Consensus::run_primary_timer(TimePoint now) {
   const auto is_in_contact = [&](const MemberState& peer) {
     return peer.progress.acknowledged_at > contact_threshold;
   };
-  is_forced_primary_ &= !has_responsive_quorum(membership_, Quorum::kElection, now);
-  if (!is_forced_primary_ && !has_quorum(membership_, Quorum::kCommit, is_in_contact)) {
+  is_forced_primary_ &=
+      !has_responsive_quorum(cluster_.get_logged_membership(), Quorum::kElection, now);
+  if (!is_forced_primary_ &&
+      !cluster_.has_quorum(cluster_.get_logged_membership(), Quorum::kCommit, is_in_contact)) {
     step_down(now);
     return;
   }
   evaluate_quorum(now);
   raise_cluster_version();
   continue_membership_change(now);
-  for (const Member& member : membership_.members) {
-    update_lag(get_member(member.id).progress, now);
+  for (const Member& member : cluster_.get_logged_membership().members) {
+    update_lag(cluster_.get_member(member.id).progress, now);
   }
   degradation_policy_.update_degradation(
       state_.term, commit_lsn_,
-      declines_leadership_ || !membership_.has_voter(configuration_.node_id), now);
+      fitness_.declines_leadership() ||
+          !cluster_.get_logged_membership().has_voter(configuration_.node_id),
+      now);
   resignation_policy_.add_sample({now, environment_.get_insert_position().lsn, commit_lsn_,
                                   now < lease_expiry_, environment_.get_cpu_load()});
   begin_resignation_if_needed(now);
@@ -97,19 +100,19 @@ void Consensus::send_heartbeats(TimePoint now) {
                       .end_lsn = environment_.get_insert_position().lsn,
                       .commit_lsn = commit_lsn_,
                       .is_commit_current = is_commit_current(now),
-                      .history = primary_history_,
-                      .membership = membership_,
+                      .history = history_.get_primary_history(),
+                      .membership = cluster_.get_logged_membership(),
                       .primary_name = get_own_member().name,
                       .primary_address = get_own_member().peer_address,
                       .has_full_disk = environment_.is_disk_full(),
                       .is_impaired = resignation_policy_.is_impaired()};
-  for (const Member& member : membership_.members) {
-    heartbeat.durable_lsns.push_back(get_member(member.id).durable_lsn);
+  for (const Member& member : cluster_.get_logged_membership().members) {
+    heartbeat.durable_lsns.push_back(cluster_.get_member(member.id).durable_lsn);
   }
-  for (const Member& member : membership_.members) {
+  for (const Member& member : cluster_.get_logged_membership().members) {
     if (member.id != configuration_.node_id) {
       heartbeat.is_upstream_lagging =
-          member.upstream != kNoNode && get_member(member.upstream).progress.is_lagging;
+          member.upstream != kNoNode && cluster_.get_member(member.upstream).progress.is_lagging;
       send_message(member.id, heartbeat);
     }
   }
@@ -122,7 +125,7 @@ void Consensus::process_message(MemberState& sender, const Acknowledgment& ackno
   if (!is_primary() || acknowledgment.term != state_.term ||
       acknowledgment.heartbeat_sent_at > now || position.lsn == kInvalidLsn ||
       position.lsn > environment_.get_insert_position().lsn ||
-      position.term != primary_history_.get_term_at(position.lsn)) {
+      position.term != history_.get_primary_history().get_term_at(position.lsn)) {
     return;
   }
   sender.progress.acknowledgment = acknowledgment;
@@ -138,30 +141,32 @@ void Consensus::process_message(MemberState& sender, const Acknowledgment& ackno
 
 void Consensus::evaluate_quorum(TimePoint now) {
   witness_.flush_position = environment_.get_flush_position();
-  get_member(configuration_.node_id).progress.acknowledgment = {
+  cluster_.get_member(configuration_.node_id).progress.acknowledgment = {
       state_.term, now, witness_.flush_position, kNoNode, true};
 
-  const Lsn quorum_lsn = find_quorum_value(membership_, Quorum::kCommit, [&](NodeId id) {
-    const Acknowledgment& report = get_member(id).progress.acknowledgment;
-    return report.is_voter ? report.flush_position.lsn : kInvalidLsn;
-  });
+  const Lsn quorum_lsn =
+      find_quorum_value(cluster_.get_logged_membership(), Quorum::kCommit, [&](NodeId id) {
+        const Acknowledgment& report = cluster_.get_member(id).progress.acknowledgment;
+        return report.is_voter ? report.flush_position.lsn : kInvalidLsn;
+      });
   // Records of earlier terms commit only with one of this term (Raft, section 5.4.2).
-  if (primary_history_.get_term_at(quorum_lsn) == state_.term) {
+  if (history_.get_primary_history().get_term_at(quorum_lsn) == state_.term) {
     advance_commit_lsn(quorum_lsn);
   }
-  for (auto& [id, member] : members_) {
+  for (auto& [id, member] : cluster_.get_states()) {
     if (const Acknowledgment& report = member.progress.acknowledgment; report.term == state_.term) {
       member.record_durable_lsn(std::min(report.flush_position.lsn, commit_lsn_), state_.term);
     }
   }
 
   // The lease ends a tenth earlier here than on the standbys, to allow for clock drift.
-  const TimePoint lease_expiry = find_quorum_value(membership_, Quorum::kCommit, [&](NodeId id) {
-    const Acknowledgment& report = get_member(id).progress.acknowledgment;
-    const TimePoint confirmed_at = report.is_voter ? report.heartbeat_sent_at : kNever;
-    return id == configuration_.node_id ? kNoDeadline
-                                        : confirmed_at + get_lease_duration() * 9 / 10;
-  });
+  const TimePoint lease_expiry =
+      find_quorum_value(cluster_.get_logged_membership(), Quorum::kCommit, [&](NodeId id) {
+        const Acknowledgment& report = cluster_.get_member(id).progress.acknowledgment;
+        const TimePoint confirmed_at = report.is_voter ? report.heartbeat_sent_at : kNever;
+        return id == configuration_.node_id ? kNoDeadline
+                                            : confirmed_at + get_lease_duration() * 9 / 10;
+      });
   if (lease_expiry > lease_expiry_) {
     if (lease_expiry_ != kNever && now > lease_expiry_) {
       resignation_policy_.record_lease_gap();
@@ -178,7 +183,8 @@ void Consensus::evaluate_quorum(TimePoint now) {
 }
 
 bool Consensus::is_commit_current(TimePoint now) const {
-  return now < lease_expiry_ && primary_history_.get_term_at(commit_lsn_) == state_.term;
+  return now < lease_expiry_ &&
+         history_.get_primary_history().get_term_at(commit_lsn_) == state_.term;
 }
 
 void Consensus::process_message(MemberState& sender, const TransferRequest& request,
@@ -196,8 +202,8 @@ void Consensus::process_message(MemberState& sender, const TransferRequest& requ
 
 void Consensus::begin_transfer(NodeId successor_id, TimePoint now, bool is_requested) {
   // A commit quorum can be too small to elect the successor. Resigning would then stop all writes.
-  if (!transfer_ && membership_.has_voter(successor_id) &&
-      has_responsive_quorum(membership_, Quorum::kElection, now)) {
+  if (!transfer_ && cluster_.get_logged_membership().has_voter(successor_id) &&
+      has_responsive_quorum(cluster_.get_logged_membership(), Quorum::kElection, now)) {
     transfer_ = {successor_id, environment_.get_insert_position().lsn, now + get_lease_duration(),
                  false, is_requested};
   }
@@ -210,7 +216,7 @@ void Consensus::continue_transfer(TimePoint now) {
     return;
   }
   const Lsn successor_lsn =
-      get_member(transfer_->successor_id).progress.acknowledgment.flush_position.lsn;
+      cluster_.get_member(transfer_->successor_id).progress.acknowledgment.flush_position.lsn;
   if (!transfer_->is_log_closed) {
     if (now >= transfer_->deadline) {
       transfer_.reset();
@@ -237,7 +243,7 @@ void Consensus::continue_transfer(TimePoint now) {
     }
     step_down(now);
     broadcast_message(resignation);
-    process_message(get_member(configuration_.node_id), resignation, now);
+    process_message(cluster_.get_member(configuration_.node_id), resignation, now);
   }
 }
 

@@ -13,7 +13,7 @@ void Consensus::begin_resignation_if_needed(TimePoint now) {
     return;
   }
   const MemberState* successor = nullptr;
-  for (const auto& [id, peer] : members_) {
+  for (const auto& [id, peer] : cluster_.get_states()) {
     const Acknowledgment& report = peer.progress.acknowledgment;
     if (resignation_policy_.is_successor(peer, impairment, now) && !report.has_full_disk &&
         (successor == nullptr ||

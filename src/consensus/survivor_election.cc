@@ -20,19 +20,20 @@ void Consensus::start_survivor_election(TimePoint now) {
   if (primary_id_ != kNoNode) {
     throw make_error(fmt::format("node id {} is the primary", primary_id_));
   }
-  load_membership();
-  if (cluster_version_ < kFormatVersion4) {
+  cluster_.load_membership();
+  if (cluster_.get_version() < kFormatVersion4) {
     throw make_error(fmt::format("the cluster has version {}, and version {} is required",
-                                 cluster_version_, kFormatVersion4));
+                                 cluster_.get_version(), kFormatVersion4));
   }
-  const Member* member = membership_.find_member(configuration_.node_id);
-  if (member == nullptr || !member->has_vote() || !can_be_elected_) {
+  const Member* member = cluster_.get_logged_membership().find_member(configuration_.node_id);
+  if (member == nullptr || !member->has_vote() || !fitness_.can_be_elected()) {
     throw make_error("it is not a voter that can be elected");
   }
   if (!has_trusted_disk()) {
     throw make_error("its disk may lack commits, because it was replaced or has rebooted");
   }
-  if (!has_quorum(membership_, Quorum::kBlocking, &MemberState::is_connected)) {
+  if (!cluster_.has_quorum(cluster_.get_logged_membership(), Quorum::kBlocking,
+                           &MemberState::is_connected)) {
     throw make_error("the absent voters may have commits that the running ones lack");
   }
   observe_term(state_.term + 1 + random_() % kMaxTermIncrease, now);
@@ -42,11 +43,11 @@ void Consensus::start_survivor_election(TimePoint now) {
 void Consensus::count_survivor_votes(const std::function<bool(const MemberState&)>& has_voted,
                                      TimePoint now) {
   const auto is_survivor = [&](NodeId id) {
-    return id == configuration_.node_id || has_voted(members_.at(id));
+    return id == configuration_.node_id || has_voted(cluster_.get_states().at(id));
   };
   if (now < survivor_election_deadline_ && has_trusted_disk() &&
-      is_quorum(membership_, Quorum::kBlocking, is_survivor)) {
-    const Membership next = membership_.keep_surviving_voters(is_survivor);
+      is_quorum(cluster_.get_logged_membership(), Quorum::kBlocking, is_survivor)) {
+    const Membership next = cluster_.get_logged_membership().keep_surviving_voters(is_survivor);
     election_cause_ = "an operator has confirmed that the other voters are down";
     become_primary(now);
     append_membership(next, now);
