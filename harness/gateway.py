@@ -22,16 +22,20 @@ class Gateway(Server):
     """A gateway to the cluster of `node`, on loopback ports `port` and, for HTTP, `port` + 1."""
 
     def __init__(self, binary: Path, node: Server, port: int,
-                 node_addresses: Sequence[str], options: Sequence[str] = ()) -> None:
+                 node_addresses: Sequence[str], options: Sequence[str] = (),
+                 socket_directory: Path | None = None) -> None:
         passfile = Path(conninfo_to_dict(node.dsn)["passfile"])
         password = passfile.read_text().splitlines()[0].rsplit(":", 1)[1]
-        super().__init__("gateway", make_conninfo(host="127.0.0.1", port=port, user="postgres",
-                                                  dbname="postgres", password=password))
+        super().__init__("gateway", make_conninfo(
+            host=str(socket_directory or "127.0.0.1"), port=port, user="postgres",
+            dbname="postgres", password=password))
         self.http_address = f"127.0.0.1:{port + 1}"
         self.log_path = passfile.parent.parent / f"gateway-{port}.log"
         self._command = [binary, "gateway", "--listen-address", f"127.0.0.1:{port}",
                          "--http-address", self.http_address, "--nodes", ",".join(node_addresses),
                          *options]
+        if socket_directory:
+            self._command += ["--socket-directory", socket_directory]
         authority_path = passfile.parent / "certificates/ca.crt"
         if authority_path.exists():
             self._command += ["--ca-file", authority_path]
@@ -62,11 +66,13 @@ class Gateway(Server):
 
 @contextlib.contextmanager
 def start_gateway(cluster: Cluster, node_addresses: Sequence[str] = (),
-                  options: Sequence[str] = ()) -> Iterator[Gateway]:
-    """By default, the gateway is given the addresses of all nodes."""
+                  options: Sequence[str] = (),
+                  socket_directory: Path | None = None) -> Iterator[Gateway]:
+    """By default, the gateway is given the addresses of all nodes, and its clients use TCP."""
     with reserve_ports() as port:
         gateway = Gateway(cluster.binary, cluster.nodes[0], port,
-                          node_addresses or list(map(get_client_address, cluster.nodes)), options)
+                          node_addresses or list(map(get_client_address, cluster.nodes)), options,
+                          socket_directory)
         try:
             gateway.start()
             wait_until(gateway.is_healthy, "the gateway to reach a node")

@@ -205,6 +205,8 @@ def parse_options() -> argparse.Namespace:
         add_count_option(command, "--consumers", 10, "consumers that follow the standbys", 0)
         command.add_argument("--uniform-skus", action="store_true", help="avoid a hot row")
         command.add_argument("--direct", action="store_true", help="connect without a gateway")
+        command.add_argument("--unix-socket", action="store_true",
+                             help="connect to the gateway through a Unix-domain socket")
     for command in run, monitor, clients:
         command.add_argument("--phases", nargs="+", choices=PHASE_LENGTHS,
                              default=list(PHASE_LENGTHS), help="the phases to run")

@@ -3,7 +3,7 @@
 import argparse
 import contextlib
 import json
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,10 +17,11 @@ from bench.peak_day.schedule import Phase
 from bench.peak_day.side_loads import SIDE_LOADS
 from harness.clock import read_clock
 from harness.cluster import Cluster
-from harness.gateway import get_client_address, start_gateway
+from harness.gateway import Gateway, get_client_address, start_gateway
 from harness.program import print_progress
 from harness.report import Figures, format_figures
 from harness.server import Server
+from harness.system import create_directory
 
 FILE_NAME = "clients.json"
 CEILING_FILE_NAME = "ceiling.npy"
@@ -38,11 +39,20 @@ def make_pool_options(options: argparse.Namespace) -> PoolOptions:
                        workload=options.workload)
 
 
+@contextlib.contextmanager
+def start_client_gateway(cluster: Cluster, options: argparse.Namespace,
+                         node_addresses: Sequence[str] = ()) -> Iterator[Gateway]:
+    with create_directory("walshift-socket-") as directory, start_gateway(
+            cluster, node_addresses,
+            socket_directory=directory if options.unix_socket else None) as gateway:
+        yield gateway
+
+
 def record_ceiling(cluster: Cluster, server: Server, options: argparse.Namespace, seconds: float,
                    output_directory: Path) -> None:
     """Runs the load on the ceiling_server `server`, by the same path as on `cluster`."""
     with (contextlib.nullcontext(server) if options.direct
-          else start_gateway(cluster, [get_client_address(server)]) as endpoint,
+          else start_client_gateway(cluster, options, [get_client_address(server)]) as endpoint,
           start_load(options.binary, endpoint, make_pool_options(options)._replace(
               ignores_results=True), output_directory) as load):
         start_time = read_clock() + CEILING_WARMUP_SECONDS
@@ -79,7 +89,7 @@ class Clients:
         self.pids: dict[str, int] = {}
         self._server = cluster.make_primary_endpoint()
         if not options.direct:
-            self._server = gateway = stack.enter_context(start_gateway(cluster))
+            self._server = gateway = stack.enter_context(start_client_gateway(cluster, options))
             self.pids["gateway"] = gateway.process.pid
         self._login_count = compute_share(min(options.logins, options.idle_sessions), options)
         self._renewed_sessions = self._connect_renewed_sessions()

@@ -93,6 +93,7 @@ gateway::GatewayOptions make_options(const GatewayArguments& arguments,
                                      const ReloadableTlsContext& link_tls) {
   gateway::GatewayOptions options{
       .listen_address = runtime::parse_address(arguments.listen_address),
+      .socket_directory = arguments.socket_directory,
       .get_tls = [&client_tls] { return client_tls.get_context(); },
       .router = {[addresses = arguments.node_addresses] { return addresses; },
                  [&link_tls] { return link_tls.get_context(); }},

@@ -8,6 +8,7 @@ namespace walshift::cli {
 // The options of `walshift gateway`. An empty string is an absent option.
 struct GatewayArguments {
   std::string listen_address;
+  std::string socket_directory;
   std::vector<std::string> node_addresses;
   std::string authority_path;
   std::string certificate_path;

@@ -502,6 +502,10 @@ void add_gateway_command(CLI::App& app, GatewayArguments& arguments) {
   gateway
       ->add_option("--http-address", arguments.http_address, "The address for /health and /metrics")
       ->type_name("HOST:PORT");
+  gateway
+      ->add_option("--socket-directory", arguments.socket_directory,
+                   "Also listen on a Unix-domain socket in this directory")
+      ->type_name("DIRECTORY");
   gateway->add_flag("--share-port", arguments.shares_port,
                     "Join the addresses of a running gateway, to replace it");
   gateway->callback([&] { run_gateway(arguments); });

@@ -22,35 +22,46 @@ const runtime::Address& check_listen_address(const GatewayOptions& options) {
 }  // namespace
 
 Gateway::Gateway(GatewayOptions options)
-    : options_(std::move(options)),
-      context_{router_, kPrimaryTimeout},
-      listener_(std::in_place, loop_, check_listen_address(options_), options_.sharing) {
+    : options_(std::move(options)), context_{router_, kPrimaryTimeout} {
+  std::vector listeners{
+      std::make_shared<runtime::Listener>(loop_, check_listen_address(options_), options_.sharing)};
+  if (!options_.socket_directory.empty()) {
+    listeners.push_back(std::make_shared<runtime::Listener>(
+        loop_, fmt::format("{}/.s.PGSQL.{}", options_.socket_directory, listeners[0]->get_port()),
+        options_.sharing));
+  }
+  client_count_ = listeners.size();
   loop_.set_max_thread_count(options_.thread_count);
   router_.start();
-  acceptor_ = loop_.spawn([this] { accept_clients(); });
+  for (std::shared_ptr<runtime::Listener>& listener : listeners) {
+    acceptors_.push_back(loop_.spawn(
+        [this, listener = std::move(listener)]() mutable { accept_clients(std::move(listener)); }));
+  }
   loop_.spawn([this] { client_monitor_.run(); });
 }
 
 void Gateway::begin_drain() {
   context_.begin_drain();
-  acceptor_->interrupt(Error(sql_state::kAdminShutdown, "the gateway is draining").mark_fatal());
+  for (const std::shared_ptr<runtime::Task>& acceptor : acceptors_) {
+    acceptor->interrupt(Error(sql_state::kAdminShutdown, "the gateway is draining").mark_fatal());
+  }
 }
 
-void Gateway::accept_clients() {
+void Gateway::accept_clients(std::shared_ptr<runtime::Listener> listener) {
   try {
     while (true) {
-      start_client(listener_->accept(loop_));
+      start_client(listener->accept(loop_));
     }
   } catch (const Error&) {
     if (!context_.is_draining) {
       throw;
     }
     // The interrupt of this task is permanent, so another one empties the queue.
-    loop_.spawn([this] {
-      while (listener_->has_queued_connection()) {
-        start_client(listener_->accept(loop_));
+    loop_.spawn([this, listener = std::move(listener)]() mutable {
+      while (listener->has_queued_connection()) {
+        start_client(listener->accept(loop_));
       }
-      listener_.reset();
+      listener = nullptr;
       --client_count_;
     });
   }

@@ -7,6 +7,7 @@ namespace walshift::gateway {
 
 struct GatewayOptions {
   runtime::Address listen_address;
+  std::string socket_directory;  // If not empty, gets a Unix-domain socket with PostgreSQL's name.
   // For the clients. Without a context, `listen_address` must be a loopback address.
   TlsProvider get_tls;
   RouterOptions router;
@@ -17,7 +18,7 @@ struct GatewayOptions {
 // Accepts clients and relays their sessions to the primary. The destructor ends all sessions.
 class Gateway {
  public:
-  // Binds the listen address. Throws 22023 if clients would send their data unencrypted.
+  // Binds the addresses. Throws 22023 if clients would send their data unencrypted.
   explicit Gateway(GatewayOptions options);
   ~Gateway() { loop_.stop(); }
 
@@ -30,7 +31,7 @@ class Gateway {
   bool is_drained() const { return client_count_ == 0; }
 
  private:
-  void accept_clients();
+  void accept_clients(std::shared_ptr<runtime::Listener> listener);
   void start_client(runtime::Socket socket);
   void serve_client(protocol::Connection& client);
 
@@ -39,9 +40,8 @@ class Gateway {
   runtime::EventLoop loop_{"gateway"};
   Router router_{loop_, options_.router};
   RelayContext context_;
-  std::optional<runtime::Listener> listener_;
-  std::shared_ptr<runtime::Task> acceptor_;
-  std::atomic<size_t> client_count_ = 1;  // Counts the listener too.
+  std::vector<std::shared_ptr<runtime::Task>> acceptors_;
+  std::atomic<size_t> client_count_ = 0;  // Counts the listeners too.
 };
 
 }  // namespace walshift::gateway

@@ -26,9 +26,9 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
   connection.set_max_message_size(LinkStream::kMaxFrameDataSize + 16);
   {
     const LockGuard guard(mutex_);
-    const bool is_node = callbacks.accept_stream != nullptr;
-    input_window_size_ = is_node ? LinkStream::kWindowSize : LinkStream::kMaxWindowSize;
-    free_window_size_ = is_node && version_ >= kFormatVersion4 ? LinkStream::kSharedWindowSize : 0;
+    is_node_ = callbacks.accept_stream != nullptr;
+    shared_output_.size =
+        is_node_ && version_ >= kFormatVersion4 ? LinkStream::kSharedWindowSize : 0;
   }
   runtime::Transport& transport = connection.get_transport();
   TimePoint status_time = get_monotonic_time();
@@ -159,6 +159,16 @@ std::shared_ptr<LinkStream> Link::open_stream() {
   }
   stream->bind_to_current_task();
   return stream;
+}
+
+void Link::allow_shared_input(size_t size) {
+  const LockGuard guard(mutex_);
+  shared_input_.size = std::max(shared_input_.size, size);
+}
+
+void Link::set_shared_output_size(size_t size) {
+  const LockGuard guard(mutex_);
+  shared_output_.size = size;
 }
 
 void Link::request_status() {

@@ -45,6 +45,11 @@ class Link : public std::enable_shared_from_this<Link> {
   // The stream belongs to the calling task.
   std::shared_ptr<LinkStream> open_stream();
 
+  // The streams may exceed their windows by `size` bytes together. A node allows that much input
+  // for the rest of the link's life, and reports a size in its status, which the relay then sets.
+  void allow_shared_input(size_t size);
+  void set_shared_output_size(size_t size);
+
   void request_status();
   void set_idle_timeout(Duration timeout) { idle_timeout_ = timeout; }
   void wake_streams();
@@ -68,6 +73,11 @@ class Link : public std::enable_shared_from_this<Link> {
     kProbeReply = 'r',
   };
 
+  struct SharedWindow {
+    size_t size = 0;
+    size_t used_size = 0;
+  };
+
   void add_frame_unlocked(FrameType type, uint64_t stream_id, std::string_view payload,
                           runtime::WakeupList& wakeups) REQUIRES(mutex_);
   void handle_frame(const protocol::Message& frame, const Callbacks& callbacks,
@@ -84,8 +94,9 @@ class Link : public std::enable_shared_from_this<Link> {
   mutable AdaptiveMutex mutex_;  // Also guards the members of the streams.
   bool is_closed_ GUARDED_BY(mutex_) = false;
   std::string output_ GUARDED_BY(mutex_);
-  size_t input_window_size_ GUARDED_BY(mutex_) = 0;  // Of each stream.
-  size_t free_window_size_ GUARDED_BY(mutex_) = 0;   // Of LinkStream::kSharedWindowSize.
+  bool is_node_ GUARDED_BY(mutex_) = false;
+  SharedWindow shared_output_ GUARDED_BY(mutex_);
+  SharedWindow shared_input_ GUARDED_BY(mutex_);  // Only a node limits it.
   uint64_t last_stream_id_ GUARDED_BY(mutex_) = 0;
   absl::flat_hash_map<uint64_t, LinkStream*> streams_ GUARDED_BY(mutex_);
   std::atomic<bool> is_sending_ = false;  // The connection has output that take_output gave it.

@@ -1,5 +1,7 @@
 #include "gateway/link_stream.h"
 
+#include "common/arithmetic.h"
+
 namespace walshift::gateway {
 
 using runtime::WakeupList;
@@ -8,18 +10,43 @@ LinkStream::~LinkStream() {
   shut_down();
   const LockGuard guard(link_->mutex_);
   set_unacknowledged_size_unlocked(0);
+  link_->shared_input_.used_size -= shared_input_size_;
   link_->streams_.erase(id_);
 }
 
 size_t LinkStream::get_writable_size_unlocked() const {
-  const size_t window_size = kWindowSize + get_shared_size_unlocked() + link_->free_window_size_;
+  const size_t window_size =
+      kWindowSize + get_shared_size_unlocked() +
+      subtract_saturating(link_->shared_output_.size, link_->shared_output_.used_size);
   return is_open_unlocked() ? std::min(window_size, kMaxWindowSize) - unacknowledged_size_ : 0;
 }
 
 void LinkStream::set_unacknowledged_size_unlocked(size_t size) {
-  link_->free_window_size_ += get_shared_size_unlocked();
+  link_->shared_output_.used_size -= get_shared_size_unlocked();
   unacknowledged_size_ = size;
-  link_->free_window_size_ -= get_shared_size_unlocked();
+  link_->shared_output_.used_size += get_shared_size_unlocked();
+}
+
+size_t LinkStream::get_shared_size() const {
+  const LockGuard guard(link_->mutex_);
+  return get_shared_size_unlocked();
+}
+
+void LinkStream::update_shared_input_unlocked() {
+  const size_t size = is_closed_ || !link_->is_node_
+                          ? 0
+                          : subtract_saturating(input_.size() + consumed_size_, kWindowSize);
+  link_->shared_input_.used_size += size - std::exchange(shared_input_size_, size);
+}
+
+void LinkStream::close_unlocked() {
+  is_closed_ = true;
+  // The relay can lend this stream's part of the shared window to another one at once. To the
+  // session, it is as if the connection had been lost earlier.
+  if (shared_input_size_ > 0) {
+    input_ = input_.substr(0, kWindowSize);
+    update_shared_input_unlocked();
+  }
 }
 
 void LinkStream::bind_to_current_task() {
@@ -45,9 +72,10 @@ void LinkStream::handle_frame_unlocked(Link::FrameType type, protocol::MessageRe
   wake_unlocked(wakeups);
   switch (type) {
     case Link::FrameType::kData:
-      check_window(reader.get_remaining().size() + input_.size() + consumed_size_,
-                   link_->input_window_size_);
+      check_window(reader.get_remaining().size() + input_.size() + consumed_size_, kMaxWindowSize);
       input_ += is_closed_ ? std::string_view() : reader.get_remaining();
+      update_shared_input_unlocked();
+      check_window(link_->shared_input_.used_size, link_->shared_input_.size);
       return;
     case Link::FrameType::kCredit: {
       const uint64_t size = reader.read_varint();
@@ -56,7 +84,7 @@ void LinkStream::handle_frame_unlocked(Link::FrameType type, protocol::MessageRe
       return;
     }
     case Link::FrameType::kClose:
-      is_closed_ = true;
+      close_unlocked();
       return;
     case Link::FrameType::kDeliveryRequest:
       delivery_request_ =
@@ -89,6 +117,7 @@ void LinkStream::consume_input_unlocked(size_t size, WakeupList& wakeups) {
     std::string payload;
     ByteWriter(payload).write_varint(std::exchange(consumed_size_, 0));
     link_->add_frame_unlocked(Link::FrameType::kCredit, id_, payload, wakeups);
+    update_shared_input_unlocked();
   }
 }
 
@@ -226,7 +255,8 @@ bool LinkStream::is_closed_by_peer() const {
 void LinkStream::shut_down() {
   WakeupList wakeups;
   const LockGuard guard(link_->mutex_);
-  if (!std::exchange(is_closed_, true)) {
+  if (!is_closed_) {
+    close_unlocked();
     link_->add_frame_unlocked(Link::FrameType::kClose, id_, {}, wakeups);
     wake_unlocked(wakeups);
   }

@@ -9,8 +9,8 @@ namespace walshift::gateway {
 class LinkStream final : public runtime::Transport {
  public:
   static constexpr size_t kWindowSize = size_t{128} << 10;
-  // From version 4, a node's streams can exceed that window, by kSharedWindowSize together. That
-  // bounds how long bulk output delays the link's other sessions (journal/link-window.md).
+  // From version 4, streams can exceed that window, by at most kSharedWindowSize together. That
+  // bounds how long bulk data delays the link's other sessions (journal/link-window.md).
   static constexpr size_t kMaxWindowSize = size_t{1} << 20;
   static constexpr size_t kSharedWindowSize = size_t{2} << 20;
   static constexpr size_t kMaxFrameDataSize = size_t{32} << 10;
@@ -38,6 +38,8 @@ class LinkStream final : public runtime::Transport {
   Events take_input(std::string& input);
   void confirm_delivery();
   bool is_writable() const;
+  // Returns by how much the unacknowledged output exceeds kWindowSize.
+  size_t get_shared_size() const;
 
   // The peer's link answers a probe with the result of the peer's `handler`, which it calls in its
   // own task, possibly after the stream's end. A probe discards a reply that was not taken.
@@ -73,6 +75,8 @@ class LinkStream final : public runtime::Transport {
   }
   size_t get_writable_size_unlocked() const REQUIRES(link_->mutex_);
   void set_unacknowledged_size_unlocked(size_t size) REQUIRES(link_->mutex_);
+  void update_shared_input_unlocked() REQUIRES(link_->mutex_);
+  void close_unlocked() REQUIRES(link_->mutex_);
   void consume_input_unlocked(size_t size, runtime::WakeupList& wakeups) REQUIRES(link_->mutex_);
   void wake_unlocked(runtime::WakeupList& wakeups) REQUIRES(link_->mutex_);
   void send_frame(Link::FrameType type, std::string_view payload);
@@ -91,6 +95,7 @@ class LinkStream final : public runtime::Transport {
   std::string input_ GUARDED_BY(link_->mutex_);
   // The input for which the peer has not got its credit back.
   size_t consumed_size_ GUARDED_BY(link_->mutex_) = 0;
+  size_t shared_input_size_ GUARDED_BY(link_->mutex_) = 0;    // Its part of Link::shared_input_.
   size_t unacknowledged_size_ GUARDED_BY(link_->mutex_) = 0;  // The output that awaits its credit.
   std::optional<OutputState> delivery_request_ GUARDED_BY(link_->mutex_);
   bool is_delivered_ GUARDED_BY(link_->mutex_) = false;

@@ -29,10 +29,11 @@ struct NodeStatus {
   std::vector<std::string> addresses;
   bool has_primary = false;          // The node is a standby, and has recently known a primary.
   bool is_memory_exhausted = false;  // The kernel may be about to kill the node.
+  uint64_t shared_window_size = 0;   // The input by which the streams may exceed their windows.
 
   auto get_fields() {
     return std::tie(system_identifier, writable_term, applied_lsn, addresses, has_primary,
-                    is_memory_exhausted);
+                    is_memory_exhausted, codec::kSinceVersion4, shared_window_size);
   }
 };
 

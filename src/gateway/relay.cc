@@ -13,7 +13,8 @@ using Progress = OutputFilter::Progress;
 // A relay stops reading from one side while this much waits for the other.
 constexpr size_t kMaxBacklogSize = size_t{64} << 10;
 
-// A longer request cannot be sent again. This exceeds what a node can have received but not begun.
+// A longer request cannot be sent again. With the part of the shared window that the stream uses,
+// this exceeds what a node can have received but not begun.
 constexpr size_t kRetainedInputSize = size_t{1} << 20;
 
 // How long a former primary has to answer a request or hand it over, which is cheaper than asking
@@ -27,15 +28,6 @@ constexpr Duration kProbeInterval = 1s;
 
 // A request may have ended its primaries in a way that they could not report.
 constexpr size_t kMaxLostPrimaryCount = 2;
-
-// Idle sessions move after those that wait for a response, and not all at once.
-Duration compute_idle_move_delay(uint64_t session_count, uint64_t sequence_number) {
-  constexpr Duration kDelayPerSession = 2ms;
-  constexpr Duration kMaxDelay = 2s;
-  const Duration delay =
-      std::min(kDelayPerSession * static_cast<int64_t>(session_count), kMaxDelay);
-  return delay + delay * static_cast<int64_t>(sequence_number % 1024) / 1024;
-}
 
 // The end of the input can follow a Terminate message, after which a client expects no error.
 std::string_view read_client_input(protocol::Connection& client) {
@@ -313,6 +305,16 @@ bool Relay::can_move() const {
          filter_.get_progress() != Progress::kIrrevocable;
 }
 
+// Idle sessions move after those that wait for a response, and not all at once.
+Duration Relay::compute_idle_move_delay() const {
+  constexpr Duration kDelayPerSession = 2ms;
+  constexpr Duration kMaxDelay = 2s;
+  constexpr int kStepCount = 1024;
+  const Duration delay = std::min(
+      kDelayPerSession * static_cast<int64_t>(context_.router.get_session_count()), kMaxDelay);
+  return delay + delay * (cancel_request_.process_id % kStepCount) / kStepCount;
+}
+
 void Relay::detach() {
   if (token_.empty()) {
     end_session(Error(sql_state::kCannotConnectNow,
@@ -329,13 +331,13 @@ void Relay::detach() {
   }
   stream_ = nullptr;
   is_probing_ = false;
+  idle_move_time_ =
+      std::min(get_monotonic_time(), route_->superseded_time.load()) + compute_idle_move_delay();
   route_ = nullptr;
   if (!first_request_.empty()) {
     std::string().swap(first_request_);
     first_request_memory_ = nullptr;
   }
-  idle_move_time_ = make_deadline(
-      compute_idle_move_delay(context_.router.get_session_count(), context_.detach_count++));
   filter_.discard_input();
   sent_offset_ = point_.input_offset;
 }
@@ -356,8 +358,12 @@ TimePoint Relay::leave_superseded_node() {
   if (unrecoverable_offset_ > point_.input_offset) {
     return kNoDeadline;
   }
-  const TimePoint deadline = std::max(superseded_time, superseded_output_time_) + kHandoverTimeout;
-  if (has_pending_input() && get_monotonic_time() < deadline) {
+  const TimePoint deadline =
+      has_pending_input() ? std::max(superseded_time, superseded_output_time_) + kHandoverTimeout
+                          : superseded_time + compute_idle_move_delay();
+  const bool is_request_unsent =
+      has_pending_input() && sent_offset_ == point_.input_offset && !is_resuming_;
+  if (!is_request_unsent && get_monotonic_time() < deadline) {
     return deadline;
   }
   detach();
@@ -471,7 +477,8 @@ void Relay::send_input() {
     sent_offset_ += stream_->try_write(input_.read_bytes(sent_offset_, buffer));
   }
   if (sent_offset_ - input_.get_start_offset() >= 2 * kRetainedInputSize) {
-    input_.discard_bytes(sent_offset_ - kRetainedInputSize);
+    const size_t retained_size = kRetainedInputSize + stream_->get_shared_size();
+    input_.discard_bytes(sent_offset_ - retained_size);
   }
   input_.store_bytes(sent_offset_);
 }

@@ -46,7 +46,6 @@ struct RelayContext {
   // By the process ID of their cancel requests.
   std::multimap<int32_t, Relay*> relays GUARDED_BY(mutex);
 
-  std::atomic<uint64_t> detach_count = 0;
   std::atomic<uint64_t> move_count = 0;
   std::atomic<uint64_t> failed_move_count = 0;
 };
@@ -88,6 +87,7 @@ class Relay {
     return !has_pending_input() && point_.transaction_state == TransactionState::kIdle;
   }
   bool can_move() const;
+  Duration compute_idle_move_delay() const;
 
   void register_cancel_request(protocol::CancelRequest request);
   void unregister_cancel_request();

@@ -143,6 +143,7 @@ void Router::run_link(const std::string& address, const std::string& tunnel_targ
 void Router::handle_status(const std::string& address, const std::shared_ptr<Route>& route,
                            const NodeStatus& status) {
   route->applied_lsn = status.applied_lsn;
+  route->link->set_shared_output_size(status.shared_window_size);
   route->is_memory_exhausted = status.is_memory_exhausted;
   const LockGuard guard(mutex_);
   if (status.system_identifier != system_identifier_) {

@@ -75,7 +75,7 @@ PolledDescriptor::PolledDescriptor(std::shared_ptr<Poller> poller, int number)
   // Under the mutex, so that the first event finds the entry.
   const LockGuard lock(poller_->mutex_);
   try {
-    add_to_epoll(poller_->epoll_descriptor_, number_, EPOLLIN | EPOLLOUT | EPOLLRDHUP);
+    add_to_epoll(poller_->epoll_descriptor_, number_, EPOLLIN | EPOLLRDHUP);
   } catch (const Error&) {
     ::close(number_);
     throw;
@@ -118,6 +118,13 @@ PolledDescriptor::Alarm::Alarm(PolledDescriptor& descriptor, Direction direction
     : descriptor_(descriptor), direction_(direction) {
   const LockGuard lock(descriptor_.mutex_);
   descriptor_.waiters_[direction_] = Task::get_current().shared_from_this();
+  // Not earlier, because a Unix-domain socket has this event whenever its peer has read.
+  if (direction == kWrite && !std::exchange(descriptor_.has_write_events_, true)) {
+    epoll_event event{.events = EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+                      .data = {.fd = descriptor_.number_}};
+    WALSHIFT_CHECK(::epoll_ctl(descriptor_.poller_->epoll_descriptor_, EPOLL_CTL_MOD,
+                               descriptor_.number_, &event) == 0);
+  }
 }
 
 PolledDescriptor::Alarm::~Alarm() {

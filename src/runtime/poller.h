@@ -83,6 +83,7 @@ class alignas(kCacheLineSize) PolledDescriptor {
   const int number_;
   std::array<std::atomic<bool>, 2> is_ready_{};
   std::atomic<bool> has_input_ended_ = false;  // One event can report both data and their end.
+  bool has_write_events_ GUARDED_BY(mutex_) = false;
   AdaptiveMutex mutex_;
   std::array<std::shared_ptr<Task>, 2> waiters_ GUARDED_BY(mutex_);
 };

@@ -1,10 +1,13 @@
 #include "runtime/socket.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <linux/sockios.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/un.h>
 
 #include <boost/asio/ip/tcp.hpp>
 
@@ -87,6 +90,9 @@ int create_socket(const Endpoint& endpoint) {
 Socket::Socket(EventLoop& loop, int descriptor, Address peer_address)
     : descriptor_(std::make_unique<PolledDescriptor>(loop.get_poller(), descriptor)),
       peer_address_(std::move(peer_address)) {
+  if (is_unix_domain()) {
+    return;
+  }
   set_option(descriptor, IPPROTO_TCP, TCP_NODELAY);
   set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE);
   set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
@@ -202,6 +208,9 @@ size_t Socket::try_write(std::string_view bytes) {
 }
 
 void Socket::wait_for_output(OutputState state) {
+  if (is_unix_domain()) {
+    return;  // A send has put its bytes into the peer's queue.
+  }
   Task& task = Task::get_current();
   const TimePoint interruptible_time = make_deadline(kMaxAcknowledgmentDelay);
   for (Duration interval = kMinOutputPollInterval;;
@@ -244,6 +253,10 @@ bool Socket::is_closed_by_peer() const {
 }
 
 bool Socket::is_peer_lost() const {
+  if (is_unix_domain()) {
+    pollfd request{.fd = descriptor_->get_number()};
+    return ::poll(&request, 1, 0) > 0;
+  }
   return is_tcp_peer_lost(descriptor_->get_number(), kPeerTimeout);
 }
 
@@ -276,6 +289,44 @@ Listener::Listener(EventLoop& loop, const Address& address, Sharing sharing) {
   descriptor_ = std::make_unique<PolledDescriptor>(loop.get_poller(), descriptor);
 }
 
+Listener::Listener(EventLoop& loop, const std::string& path, Sharing sharing) {
+  const auto check_result = [&](int result) {
+    if (result < 0) {
+      throw Error(errno == EADDRINUSE ? sql_state::kObjectInUse : sql_state::kConnectionFailure,
+                  "cannot listen on \"{}\": {}", path, std::generic_category().message(errno))
+          .mark_fatal();
+    }
+    return result;
+  };
+  const int descriptor = check_result(::socket(AF_UNIX, SOCK_STREAM | kSocketFlags, 0));
+  absl::Cleanup close_descriptor = [descriptor] { ::close(descriptor); };
+  const auto call_with_address = [&](auto function, const std::string& name) {
+    sockaddr_un address{.sun_family = AF_UNIX};
+    if (name.copy(address.sun_path, sizeof(address.sun_path) - 1) < name.size()) {
+      errno = ENAMETOOLONG;
+      return check_result(-1);
+    }
+    return function(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  };
+  if (struct stat status{};
+      ::lstat(path.c_str(), &status) == 0 &&
+      (!S_ISSOCK(status.st_mode) ||
+       (sharing != Sharing::kJoin &&
+        (call_with_address(::connect, path) == 0 || errno != ECONNREFUSED)))) {
+    errno = EADDRINUSE;
+    check_result(-1);
+  }
+  // With a rename, no client finds the path missing.
+  const std::string temporary_path = fmt::format("{}.{}", path, ::getpid());
+  const absl::Cleanup remove_file = [&] { ::unlink(temporary_path.c_str()); };
+  check_result(call_with_address(::bind, temporary_path));
+  check_result(::chmod(temporary_path.c_str(), ACCESSPERMS));
+  check_result(::listen(descriptor, SOMAXCONN));
+  check_result(::rename(temporary_path.c_str(), path.c_str()));
+  std::move(close_descriptor).Cancel();
+  descriptor_ = std::make_unique<PolledDescriptor>(loop.get_poller(), descriptor);
+}
+
 Listener::~Listener() = default;
 
 Socket Listener::accept(EventLoop& target_loop) {
@@ -295,6 +346,9 @@ Socket Listener::accept(EventLoop& target_loop) {
     try {
       if (code != 0) {
         throw std::system_error(code, std::generic_category());
+      }
+      if (peer.data()->sa_family == AF_UNIX) {
+        return {target_loop, descriptor, {"localhost", 0}};
       }
       return {target_loop, descriptor, {peer.address().to_string(), peer.port()}};
     } catch (const std::exception& error) {

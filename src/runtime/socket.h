@@ -15,7 +15,8 @@ namespace walshift::runtime {
 
 class PolledDescriptor;
 
-// A TCP connection with TCP_NODELAY and keepalives, for the coroutines of one EventLoop.
+// A TCP connection with TCP_NODELAY and keepalives, or an accepted Unix-domain one, whose peer
+// address is localhost:0. For the coroutines of one EventLoop.
 class Socket final : public Transport {
  public:
   // Call it from a coroutine of `loop`.
@@ -46,11 +47,13 @@ class Socket final : public Transport {
 
   Socket(EventLoop& loop, int descriptor, Address peer_address);
 
+  bool is_unix_domain() const { return peer_address_.port == 0; }
+
   std::unique_ptr<PolledDescriptor> descriptor_;
   Address peer_address_;
 };
 
-// A listening TCP socket. Any thread may construct it; a coroutine of `loop` accepts.
+// A listening socket. Any thread may construct it; a coroutine of `loop` accepts.
 class Listener {
  public:
   enum class Sharing {
@@ -61,6 +64,9 @@ class Listener {
 
   // Throws 55006 if `address` is in use.
   Listener(EventLoop& loop, const Address& address, Sharing sharing = Sharing::kNone);
+  // For a Unix-domain socket that every user can connect to. It replaces a socket at `path` that
+  // has no listener, or with kJoin any, and is not removed at the end.
+  Listener(EventLoop& loop, const std::string& path, Sharing sharing);
   ~Listener();
 
   // Waits for a connection, which will belong to `target_loop`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,7 +11,7 @@ import pytest
 from psycopg.conninfo import conninfo_to_dict
 
 from harness.gateway import Gateway, get_client_address, start_gateway
-from harness.system import wait_until
+from harness.system import reserve_ports, wait_until
 
 
 @pytest.fixture
@@ -91,3 +92,42 @@ def test_replacement_under_load_leaves_no_commit_unanswered(shared_node, gateway
             future.result()
     assert [row[0] for row in shared_node.execute("SELECT id FROM items ORDER BY id")] == sorted(
         acknowledged_ids)
+
+
+def test_unix_socket_passes_to_the_successor(shared_node, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("s")  # The path of a socket has at most 107 bytes.
+    with start_gateway(shared_node.cluster, socket_directory=directory) as gateway:
+        assert conninfo_to_dict(gateway.dsn)["host"] == str(directory)
+        with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+            gateway.connect(password="wrong")
+        assert gateway.fetch_value("SELECT repeat('x', 9000000)") == "x" * 9_000_000
+        options = ["--socket-directory", directory]
+        with start_successor(shared_node, gateway, [*options, "--share-port"]) as successor:
+            wait_for_listener(successor)
+            gateway.process.terminate()
+            assert gateway.process.wait(30) == 0
+            assert gateway.fetch_value("SELECT 1") == 1
+        with start_successor(shared_node, gateway, options) as successor:  # The file is stale.
+            wait_for_listener(successor)
+            assert gateway.fetch_value("SELECT 2") == 2
+
+
+@pytest.mark.parametrize("kind", ["socket", "file"])
+def test_unix_socket_replaces_nothing_in_use(shared_node, tmp_path_factory, kind):
+    directory = tmp_path_factory.mktemp("s")
+    with reserve_ports() as port, socket.socket(socket.AF_UNIX) as listener:
+        path = directory / f".s.PGSQL.{port}"
+        if kind == "file":
+            path.touch()
+        else:
+            listener.bind(str(path))
+            listener.listen()
+        inode = path.stat().st_ino
+        gateway = Gateway(shared_node.cluster.binary, shared_node, port,
+                          [get_client_address(shared_node)], socket_directory=directory)
+        gateway.start()
+        try:
+            assert gateway.process.wait(30) != 0
+        finally:
+            gateway.kill()
+    assert "in use" in gateway.log_path.read_text() and path.stat().st_ino == inode

@@ -435,6 +435,42 @@ def test_bulk_output_exceeds_its_window_without_credit(shared_node, proxy, gatew
     assert session.stream.read(900_000).count(b"x" * 1000) > 800
 
 
+def test_bulk_input_exceeds_its_window_without_credit(shared_node, proxy, gateway, stack):
+    blocker = stack.enter_context(shared_node.connect())
+    blocker.execute("SELECT pg_advisory_lock(1)")
+    sizes = []
+    proxy.rewrite_input = lambda data: sizes.append(len(data)) or data
+    for index in range(4):  # Each must return its part of the shared window.
+        session_stack = stack.enter_context(contextlib.ExitStack())
+        session = RawSession(session_stack, gateway)
+        session.send_request("SELECT pg_advisory_xact_lock(1)")
+        sizes.clear()
+        session.send_request(f"SELECT length('{'x' * 900_000}')")
+        wait_until(lambda: sum(sizes) > 900_000, "the input")
+        if index < 3:
+            session_stack.close()
+    blocker.close()
+    assert join_message_types(session.read_response()) == b"TDCZ"
+    assert join_message_types(session.read_response()) == b"TDCZ"
+    assert gateway.fetch_metric("session_moves_total") == 0
+
+
+def test_many_sessions_get_their_own_outcomes(shared_node, proxy, gateway, stack):
+    sessions = [RawSession(stack, gateway) for _ in range(40)]
+    for round_number in 1, 2:
+        proxy.drops_output = True
+        for index, session in enumerate(sessions[:20]):
+            session.send_request(f"INSERT INTO items SELECT generate_series(0, {index})")
+        wait_until(lambda: shared_node.fetch_value("SELECT count(*) FROM items")
+                   == 210 * round_number, "the commits")
+        proxy.cut_link()
+        for index, session in enumerate(sessions[:20]):
+            assert f"INSERT 0 {index + 1}" in str(session.read_response())
+        wait_until(lambda: gateway.fetch_metric("session_moves_total") == 40 * round_number,
+                   "the moves of the idle sessions")
+    assert shared_node.fetch_value("SELECT count(*) FROM items") == 420
+
+
 def test_link_of_release_2_is_refused_with_the_upgrade_step(shared_node):
     with socket.create_connection(("127.0.0.1", shared_node.port)) as link:
         link.sendall(struct.pack("!I2sHB", 9, b"WL", 2, 0))

@@ -233,6 +233,10 @@ void RelayService::serve_link(protocol::Connection& connection,
     }
     status.has_primary = has_primary;
     status.is_memory_exhausted = is_memory_exhausted_;
+    if (state->has_authenticated_session && request.version >= kFormatVersion4) {
+      status.shared_window_size = compute_shared_window_size();
+      link->allow_shared_input(status.shared_window_size);
+    }
     return encode_status(status, request.version);
   };
   std::optional<RecentWalHold> wal_hold;
@@ -248,6 +252,13 @@ void RelayService::serve_link(protocol::Connection& connection,
                            accept_stream(std::move(stream), state);
                          },
                          make_status, handle_status});
+}
+
+size_t RelayService::compute_shared_window_size() {
+  constexpr size_t kBudgetDivisor = 32;
+  const LockGuard guard(mutex_);
+  return std::min(get_memory_budget() / kBudgetDivisor / links_.size(),
+                  gateway::LinkStream::kSharedWindowSize);
 }
 
 void RelayService::publish_tunnels_unlocked() {

@@ -74,6 +74,7 @@ class RelayService {
   std::vector<std::string> list_member_addresses() const;
   gateway::StoredBytes store_bytes(std::string_view bytes);
   void check_fitness() const;
+  size_t compute_shared_window_size();
   void publish_tunnels_unlocked() REQUIRES(mutex_);
   void end_replication_streams();
   [[noreturn]] void maintain_crash_notice();

@@ -1,11 +1,19 @@
 #include <gtest/gtest.h>
 
 #include "common/bytes.h"
+#include "common/crypto.h"
 #include "common/identifiers.h"
 #include "tests/unit/common/test_support.h"
 
 namespace walshift {
 namespace {
+
+TEST(Hmac, DoesNotDependOnThePreviousKey) {
+  // The first bytes of RFC 4231's second case, and of the empty message with the empty key.
+  EXPECT_TRUE(
+      compute_hmac_sha256("Jefe", "what do ya want for nothing?").starts_with("\x5b\xdc\xc1\x46"));
+  EXPECT_TRUE(compute_hmac_sha256({}, {}).starts_with("\xb6\x13\x67\x9a"));
+}
 
 TEST(Lsn, UsesPostgresNotation) {
   EXPECT_EQ(format_lsn(0x16B374D848), "16/B374D848");

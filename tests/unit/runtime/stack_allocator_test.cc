@@ -55,6 +55,25 @@ TEST(StackAllocatorDeathTest, StackAtTheMappingLimitHasAGuardPage) {
   EXPECT_EXIT(allocate_stacks_at_mapping_limit(max_map_count), testing::ExitedWithCode(0), "");
 }
 
+TEST(StackAllocatorTest, ReservedStacksAreResident) {
+  const auto page_size = static_cast<size_t>(::sysconf(_SC_PAGESIZE));
+  // These include the free stacks of earlier tests.
+  std::vector<boost::context::stack_context> earlier_stacks(200);
+  std::ranges::generate(earlier_stacks, StackAllocator::allocate);
+  std::vector<boost::context::stack_context> stacks(20);
+  reserve_stacks(stacks.size());
+  std::ranges::generate(stacks, StackAllocator::allocate);
+  reserve_stacks(0);
+
+  for (const boost::context::stack_context& stack : stacks) {
+    unsigned char residency = 0;
+    ASSERT_EQ(::mincore(static_cast<char*>(stack.sp) - page_size, page_size, &residency), 0);
+    EXPECT_EQ(residency & 1, 1);
+  }
+  std::ranges::for_each(stacks, StackAllocator::deallocate);
+  std::ranges::for_each(earlier_stacks, StackAllocator::deallocate);
+}
+
 TEST(StackAllocatorTest, UnmapsReleasedStacks) {
   std::vector<boost::context::stack_context> stacks(100);
   std::ranges::generate(stacks, StackAllocator::allocate);
