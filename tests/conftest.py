@@ -14,6 +14,7 @@ import pytest
 from harness.cluster import REPOSITORY, Cluster
 from harness.postgres import DEBIAN_BINARY_DIRECTORY, start_postgres
 from harness.system import reserve_ports
+from tests.scheduling import SmallBatchScheduling
 
 LOG_TAIL_LINE_COUNT = 40
 
@@ -23,6 +24,10 @@ running_clusters = []
 def format_logs(cluster):
     return "\n".join(f"{node.name}: {line}" for node in cluster.nodes
                      for line in node.read_log().splitlines()[-LOG_TAIL_LINE_COUNT:])
+
+
+def pytest_xdist_make_scheduler(config, log):
+    return SmallBatchScheduling(config, log)
 
 
 @pytest.hookimpl(hookwrapper=True)
