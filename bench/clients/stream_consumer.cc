@@ -1,6 +1,7 @@
 // Reads a pgoutput slot up to the transaction that inserts a marker, and resumes after a lost
 // connection. Unlike pg_recvlogical, it buffers its output and measures the lag. Finally it prints
-// the number of transactions, their digest and the number of reconnections.
+// the number of transactions, their digest and the number of reconnections. With
+// --backfill-seconds it instead checks a backfill of parcels, and prints the number of its rows.
 
 #include <endian.h>
 #include <fmt/format.h>
@@ -8,6 +9,7 @@
 #include <xxhash.h>
 
 #include <CLI/CLI.hpp>
+#include <charconv>
 #include <chrono>
 #include <cstring>
 #include <fstream>
@@ -32,6 +34,7 @@ struct Options {
   std::string dsn;
   std::string slot_name;
   std::string marker;
+  double backfill_seconds = 0;
   std::string output_path = "/dev/null";
   std::string lag_path = "/dev/null";
 };
@@ -42,6 +45,16 @@ uint64_t read_integer(std::string_view message, size_t offset) {
   return be64toh(value);
 }
 
+// Returns the first column of an Insert, or of an Update without an old key.
+uint64_t read_key(std::string_view message) {
+  constexpr size_t kLengthOffset = 9;
+  const std::string_view text =
+      message.substr(kLengthOffset + 4, read_integer(message, kLengthOffset) >> 32);
+  uint64_t key = 0;
+  std::from_chars(text.data(), text.data() + text.size(), key);
+  return key;
+}
+
 class Consumer {
  public:
   explicit Consumer(const Options& options)
@@ -49,36 +62,48 @@ class Consumer {
         output_(options.output_path, std::ios::binary),
         lag_output_(options.lag_path, std::ios::binary) {}
 
-  void run_to_marker() {
+  void run_to_end() {
     int connection_count = 0;
-    while (!has_marker_) {
+    while (!is_finished_) {
       if (try_start_stream()) {
         ++connection_count;
         read_messages();
       }
-      if (!has_marker_ && Clock::now() > deadline_) {
+      if (!is_finished_ && Clock::now() > deadline_) {
         exit_with_error(fmt::format("slot {} delivered no transaction for {} s. {}",
                                     options_.slot_name, kTimeout / 1s,
                                     PQerrorMessage(connection_.get())));
       }
-      std::this_thread::sleep_for(has_marker_ ? 0ms : kRetryDelay);
+      std::this_thread::sleep_for(is_finished_ ? 0ms : kRetryDelay);
     }
     if (!output_.flush() || !lag_output_.flush()) {
       exit_with_error("cannot write " + options_.output_path + " or " + options_.lag_path);
     }
-    fmt::print("{} {} {}\n", transaction_count_, digest_, connection_count - 1);
+    if (is_backfill()) {
+      fmt::print("{}\n", last_inserted_key_);
+    } else {
+      fmt::print("{} {} {}\n", transaction_count_, digest_, connection_count - 1);
+    }
   }
 
  private:
+  bool is_backfill() const { return options_.backfill_seconds > 0; }
+
+  bool is_backfill_over() const {
+    return is_backfill() && Clock::now() - start_time_ >= 1s * options_.backfill_seconds;
+  }
+
   // Fails until the slot exists.
   bool try_start_stream() {
     connection_.reset(PQconnectdb((options_.dsn + " replication=database").c_str()));
     const std::string command = fmt::format(
         "START_REPLICATION SLOT {} LOGICAL {:X}/{:X} "
-        "(proto_version '1', publication_names 'all_tables')",
-        options_.slot_name, end_lsn_ >> 32, end_lsn_ & UINT32_MAX);
+        "(proto_version '1', publication_names '{}')",
+        options_.slot_name, end_lsn_ >> 32, end_lsn_ & UINT32_MAX,
+        is_backfill() ? "parcels" : "all_tables");
     transaction_.clear();
     pending_digest_ = digest_;
+    pending_inserted_key_ = last_inserted_key_;
     return PQstatus(connection_.get()) == CONNECTION_OK &&
            PQresultStatus(Result(PQexec(connection_.get(), command.c_str())).get()) ==
                PGRES_COPY_BOTH;
@@ -86,7 +111,7 @@ class Consumer {
 
   // Returns at the marker, the timeout or the end of the stream.
   void read_messages() {
-    while (!has_marker_) {
+    while (!is_finished_) {
       char* bytes = nullptr;
       const int size = PQgetCopyData(connection_.get(), &bytes, /*async=*/1);
       const std::unique_ptr<char, LibpqDeleter> owner(bytes);
@@ -108,6 +133,7 @@ class Consumer {
     }
     pollfd descriptor{PQsocket(connection_.get()), POLLIN};
     poll(&descriptor, 1, kStatusInterval / 1ms);
+    is_finished_ = is_backfill_over();
     return Clock::now() < deadline_ && PQconsumeInput(connection_.get());
   }
 
@@ -129,18 +155,32 @@ class Consumer {
     if (!message.starts_with('R')) {  // Each connection repeats the Relation messages.
       pending_digest_ = XXH3_64bits_withSeed(message.data(), message.size(), pending_digest_);
     }
+    if (is_backfill()) {
+      check_backfill_message(message);
+    }
     if (message.starts_with('C')) {
       end_lsn_ = read_integer(message, 10);
       digest_ = pending_digest_;
       output_ << transaction_;
-      has_marker_ = is_after_marker_;
+      last_inserted_key_ = pending_inserted_key_;
+      is_finished_ = is_after_marker_ || is_backfill_over();
       transaction_.clear();
       if (transaction_count_++ % kTransactionsPerLagSample == 0) {
         write_lag_sample(read_integer(message, 18));
       }
       deadline_ = Clock::now() + kTimeout;
     }
-    is_after_marker_ = message.starts_with('I') && message.ends_with(options_.marker);
+    is_after_marker_ =
+        !is_backfill() && message.starts_with('I') && message.ends_with(options_.marker);
+  }
+
+  // The keys of parcels are consecutive from 1, and the workload only updates them.
+  void check_backfill_message(std::string_view message) {
+    if ((message.starts_with('I') && read_key(message) != ++pending_inserted_key_) ||
+        (message.starts_with('U') && read_key(message) > pending_inserted_key_)) {
+      exit_with_error(fmt::format("the backfill sent {} for key {} at position {}", message[0],
+                                  read_key(message), pending_inserted_key_));
+    }
   }
 
   // Two doubles: the Unix times of the commit, on the primary's clock, and of its receipt.
@@ -155,15 +195,18 @@ class Consumer {
   std::ofstream output_;
   std::ofstream lag_output_;
   Connection connection_;
-  Clock::time_point deadline_ = Clock::now() + kTimeout;
+  const Clock::time_point start_time_ = Clock::now();
+  Clock::time_point deadline_ = start_time_ + kTimeout;
   Clock::time_point status_time_;
   std::string transaction_;
   uint64_t end_lsn_ = 0;
   uint64_t transaction_count_ = 0;
   uint64_t digest_ = 0;
   uint64_t pending_digest_ = 0;  // Includes transaction_.
+  uint64_t last_inserted_key_ = 0;
+  uint64_t pending_inserted_key_ = 0;  // Includes transaction_.
   bool is_after_marker_ = false;
-  bool has_marker_ = false;
+  bool is_finished_ = false;
 };
 
 }  // namespace
@@ -176,10 +219,13 @@ int main(int argc, char** argv) {
       ->envname("STREAM_CONSUMER_DSN")
       ->required();
   app.add_option("--slot", options.slot_name, "The slot, which may be created later")->required();
-  app.add_option("--marker", options.marker, "The end of the last transaction's last insert")
-      ->required();
+  CLI::Option_group* const end = app.add_option_group("End of the stream");
+  end->add_option("--marker", options.marker, "The end of the last transaction's last insert");
+  end->add_option("--backfill-seconds", options.backfill_seconds,
+                  "Reads the publication parcels for this long");
+  end->require_option(1);
   app.add_option("--output-file", options.output_path, "Receives the messages");
   app.add_option("--lag-file", options.lag_path, "Receives the times of commit and receipt");
   CLI11_PARSE(app, argc, argv);
-  bench::Consumer(options).run_to_marker();
+  bench::Consumer(options).run_to_end();
 }

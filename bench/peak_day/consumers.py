@@ -21,10 +21,10 @@ LAG_SUFFIX = ".lag"
 
 
 @contextlib.contextmanager
-def start_consumer(cluster: Cluster, server: Server, slot_name: str, marker: str,
+def start_consumer(cluster: Cluster, server: Server, slot_name: str,
                    *options: str) -> Iterator["subprocess.Popen[str]"]:
     with subprocess.Popen([cluster.binary.with_name("stream_consumer"), f"--slot={slot_name}",
-                           f"--marker={marker}", *options], stdout=subprocess.PIPE, text=True,
+                           *options], stdout=subprocess.PIPE, text=True,
                           env={**os.environ, "STREAM_CONSUMER_DSN": server.dsn}) as process:
         try:
             yield process
@@ -33,7 +33,7 @@ def start_consumer(cluster: Cluster, server: Server, slot_name: str, marker: str
 
 
 def wait_for_consumer(process: "subprocess.Popen[str]") -> list[int]:
-    """Returns the number of transactions, their digest and the number of reconnections."""
+    """Returns the numbers that stream_consumer prints."""
     output, _ = process.communicate(timeout=DRAIN_TIMEOUT)
     if process.returncode != 0:
         raise CommandError(f"stream_consumer exited with status {process.returncode}")
@@ -60,7 +60,7 @@ def switch_modes(cluster: Cluster, phase: Phase, output_directory: Path) -> Iter
     for index, node in enumerate(itertools.cycle(cluster.nodes)):
         name = f"switch_{phase.start_time}_{index}"
         stream = create_stream(node, name, output_directory)
-        with start_consumer(cluster, node, name, name,
+        with start_consumer(cluster, node, name, f"--marker={name}",
                             f"--output-file={stream.paths[0]}") as process:
             time.sleep(SWITCH_INTERVAL_SECONDS)
             end_stream(primary, stream, name)
@@ -91,7 +91,7 @@ def follow_standbys(cluster: Cluster, phases: Sequence[Phase], slot_count: int, 
                                    [names[0], name])
     with contextlib.ExitStack() as stack:
         processes = {names[index]: stack.enter_context(start_consumer(
-            cluster, standbys[index % len(standbys)], names[index], marker,
+            cluster, standbys[index % len(standbys)], names[index], f"--marker={marker}",
             f"--lag-file={output_directory / names[index]}{LAG_SUFFIX}",
             *([f"--output-file={streams[0].paths[0]}"] if index == 0 else [])))
             for index in slot_indexes}

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 # By phase, its length in units of --phase-seconds. Consumers follow from the third phase on.
-PHASE_LENGTHS = {"alone": 1, "switches": 3, "consumers": 2, "copy": 1, "import": 1, "reports": 1,
-                 "index": 1, "logins": 1, "switchover": 1}
+PHASE_LENGTHS = {"alone": 1, "switches": 3, "consumers": 2, "backfill": 1, "import": 1,
+                 "reports": 1, "index": 1, "logins": 1, "switchover": 1}
 
 
 class Phase(NamedTuple):

@@ -1,19 +1,20 @@
 """The work that runs beside the orders. Each function ends by its deadline."""
 
 import contextlib
-import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
+from bench.drill.faults import sleep_until
+from bench.peak_day.consumers import start_consumer, wait_for_consumer
 from bench.side_loads import REPORT_QUERY
 from harness.checker import Violation
 from harness.clock import read_clock
 from harness.cluster import Cluster
+from harness.consumer import drop_slot
 from harness.report import Figures
 from harness.server import Row, Server
-from harness.system import CommandError, run_command
 
 IMPORT_SESSION_COUNT = 8
 IMPORT_BATCH_ROW_COUNT = 1000
@@ -43,22 +44,19 @@ def fetch_parcel_count(server: Server) -> int:
     return int(server.fetch_value("SELECT max(parcel_id) FROM parcels"))
 
 
-def copy_table(cluster: Cluster, deadline: float) -> Figures:
-    """Copies parcels from a standby again and again, as a new consumer's initial copy does."""
-    server = (cluster.get_standbys() or cluster.nodes)[0]
-    expected, copy_count = f"COPY {fetch_parcel_count(server)}\n", 0
-    while read_clock() < deadline:
-        result = run_command("psql", server.dsn, "-X", "--command=\\copy parcels to /dev/null",
-                             env={**os.environ, "PGOPTIONS": format_timeout_option(deadline)},
-                             check=False)
-        if "statement timeout" in result.stderr:
-            break
-        if result.returncode != 0:
-            raise CommandError(f"the copy of parcels failed: {result.stderr}")
-        if result.stdout != expected:
-            raise Violation(f"the copy of parcels printed {result.stdout!r}, expected {expected!r}")
-        copy_count += 1
-    return {"finished copies": copy_count}
+def backfill_table(cluster: Cluster, deadline: float) -> Figures:
+    """Attaches a new consumer of parcels to a standby."""
+    primary, name = cluster.make_primary_endpoint(), "backfill"
+    with primary.connect(options="-c logical_slot_backfill=on") as connection:
+        connection.execute("CREATE PUBLICATION parcels FOR TABLE parcels")
+        connection.execute("SELECT pg_create_logical_replication_slot(%s, 'pgoutput')", [name])
+    with start_consumer(cluster, (cluster.get_standbys() or cluster.nodes)[0], name,
+                        f"--backfill-seconds={max(0.1, deadline - read_clock())}") as process:
+        sleep_until(deadline)
+        [row_count] = wait_for_consumer(process)
+    drop_slot(primary, name)
+    primary.execute("DROP PUBLICATION parcels")
+    return {"backfilled rows": row_count}
 
 
 def import_batches(cluster: Cluster, deadline: float) -> Figures:
@@ -90,7 +88,9 @@ def run_reports(cluster: Cluster, deadline: float) -> Figures:
 
 def build_index(cluster: Cluster, deadline: float) -> Figures:
     primary, start_time = cluster.make_primary_endpoint(), read_clock()
-    rows = execute_until(primary, "CREATE INDEX CONCURRENTLY labels ON parcels (label)", deadline)
+    # Whole labels would double the size of the data.
+    rows = execute_until(primary, "CREATE INDEX CONCURRENTLY labels ON parcels (left(label, 16))",
+                         deadline)
     seconds = read_clock() - start_time
     primary.execute("DROP INDEX CONCURRENTLY IF EXISTS labels")
     return {"finished index builds": int(rows is not None), "index build, s": seconds}
@@ -104,5 +104,5 @@ def switch_primary(cluster: Cluster, _deadline: float) -> Figures:
 
 # By phase.
 SIDE_LOADS: dict[str, Callable[[Cluster, float], Figures]] = {
-    "copy": copy_table, "import": import_batches, "reports": run_reports, "index": build_index,
-    "switchover": switch_primary}
+    "backfill": backfill_table, "import": import_batches, "reports": run_reports,
+    "index": build_index, "switchover": switch_primary}
