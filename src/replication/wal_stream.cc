@@ -116,6 +116,7 @@ class Sender {
                              : std::nullopt;
       if (batch && !batch->bytes.empty()) {
         position_ = validate_records(position_, batch->bytes);
+        record_time_ = now;
         schedule_.record_sent_records(std::max(insert_lsn, position_.lsn), now);
         const bool is_update =
             schedule_.try_begin_update(now) || position_.lsn - sent_commit_lsn_ >= kMaxBatchSize;
@@ -139,8 +140,9 @@ class Sender {
   // Returns false, without waiting, if there is nothing to send or the next frame is due.
   bool wait_for_schedule(Lsn insert_lsn, Lsn commit_lsn, TimePoint now) {
     const bool has_records = insert_lsn > position_.lsn;
-    const TimePoint due_time =
-        has_records ? schedule_.get_record_time(now) : schedule_.get_update_time(now);
+    const TimePoint due_time = has_records ? std::max(schedule_.get_record_time(now),
+                                                      wal_.get_next_group_time(record_time_))
+                                           : schedule_.get_update_time(now);
     if (now >= due_time || (has_records ? insert_lsn - position_.lsn >= kMaxDelayedSize
                                         : commit_lsn <= sent_commit_lsn_)) {
       return false;
@@ -174,6 +176,7 @@ class Sender {
   StreamPacer::Stream schedule_;
   wal::LogPosition position_;
   Lsn sent_commit_lsn_ = kInvalidLsn;
+  TimePoint record_time_;  // Of the last frame with records.
   TimePoint keepalive_deadline_;
   std::string header_;
 };

@@ -12,6 +12,7 @@
 #include "common/prefetch_list.h"
 #include "runtime/job_queue.h"
 #include "runtime/poller.h"
+#include "runtime/queue_delay.h"
 #include "runtime/thread_placement.h"
 
 namespace walshift::runtime {
@@ -148,6 +149,7 @@ class Scheduler {
   uint64_t started_job_count_ GUARDED_BY(mutex_) = 0;
   size_t max_thread_count_ GUARDED_BY(mutex_) = 1;
   JobQueue jobs_ GUARDED_BY(mutex_);
+  QueueDelayMeter queue_delay_ GUARDED_BY(mutex_);
   std::vector<Batch*> batches_ GUARDED_BY(mutex_);  // Those that began with several jobs.
   std::multimap<TimePoint, Timer*> timers_ GUARDED_BY(mutex_);
   std::vector<std::thread> threads_ GUARDED_BY(mutex_);

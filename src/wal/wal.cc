@@ -1,9 +1,12 @@
 #include "wal/wal.h"
 
+#include <bit>
+
 #include "common/check.h"
 #include "common/corruption.h"
 #include "common/crypto.h"
 #include "common/history_epoch.h"
+#include "runtime/queue_delay.h"
 #include "runtime/time_slice.h"
 #include "runtime/worker.h"
 #include "wal/segment_store.h"
@@ -19,6 +22,14 @@ constexpr Duration kSealDelay = 100ms;
 
 // Larger appends are copied before the mutex is taken, which heartbeats and all writers need.
 constexpr size_t kMaxLockedCopySize = size_t{1} << 20;
+
+// Half of the writers' `queue_delay`. The result is a power of two, so that the flusher and the
+// senders, which round their times up to a multiple of it, take the same groups.
+Duration choose_group_interval(Duration queue_delay) {
+  constexpr Duration kUnit = 250us;
+  constexpr uint64_t kMaxUnitCount = 8;
+  return kUnit * std::bit_floor(std::min<uint64_t>(queue_delay / (2 * kUnit), kMaxUnitCount));
+}
 
 std::shared_ptr<char[]> copy_to_block(std::string_view bytes, size_t offset) {
   auto block = std::make_shared_for_overwrite<char[]>(offset + bytes.size());
@@ -117,6 +128,14 @@ void Wal::end_term() {
   if (std::exchange(open_term_, 0) != 0) {
     closed_term_end_lsn_ = tail_->get_end_lsn();
   }
+  group_interval_ = Duration();
+}
+
+TimePoint Wal::get_next_group_time(TimePoint previous_time) const {
+  const Duration interval = group_interval_.load(std::memory_order_relaxed);
+  return interval == Duration()
+             ? previous_time
+             : previous_time - previous_time.time_since_epoch() % interval + interval;
 }
 
 AppendResult Wal::append_cluster_version(FormatVersion version, Term term) {
@@ -156,6 +175,8 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
   } else if (type == RecordType::kTime) [[unlikely]] {
     base_time_ = decode_time(payload);
   }
+  group_interval_.store(choose_group_interval(runtime::get_queue_delay()),
+                        std::memory_order_relaxed);
   return append_unlocked(encoder, std::move(block), wakeups);
 }
 
@@ -477,6 +498,7 @@ void Wal::run_flusher() {
       is_idle ? segments_->seal() : flush_pending_records();
       next_sync_time = pacer.record_sync(start_time, get_monotonic_time(),
                                          flush_watermark_.get_lsn(), insert_watermark_.get_lsn());
+      next_sync_time = std::max(next_sync_time, get_next_group_time(start_time));
       is_flush_blocked_ = false;
       is_disk_full_ = !segments_->has_reserved_space();
       is_sealed = is_idle && !is_disk_full_;  // Sealing again retries the reservation.

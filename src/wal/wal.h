@@ -102,6 +102,11 @@ class Wal {
   // The WallTime of the open term's last time record, or 0. For an AppendCondition.
   const std::atomic<uint64_t>& get_base_time() const { return base_time_; }
 
+  // Returns the earliest time for a sync or a send that follows one at `previous_time`. It is later
+  // only while the writers queue for their threads, which then gain more from the CPU time of fewer
+  // groups than they lose by waiting. See journal/group-interval.md.
+  TimePoint get_next_group_time(TimePoint previous_time) const;
+
   // The end of the last appended record, and of the last durable one.
   const runtime::Watermark& get_insert_watermark() const { return insert_watermark_; }
   const runtime::Watermark& get_flush_watermark() const { return flush_watermark_; }
@@ -226,6 +231,7 @@ class Wal {
   std::atomic<bool> log_logical_info_ = false;
   std::atomic<bool> needs_commit_times_ = false;
   std::atomic<uint64_t> base_time_ = 0;  // Written under mutex_.
+  std::atomic<Duration> group_interval_{};
   std::atomic<bool> is_disk_full_ = false;
   std::atomic<bool> is_flush_blocked_ = false;  // The last write failed for lack of space.
   std::atomic<bool> is_marker_sync_enabled_ = false;

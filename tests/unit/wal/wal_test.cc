@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/queue_delay.h"
 #include "tests/unit/common/test_support.h"
 #include "tests/unit/wal/record_support.h"
 #include "wal/reader.h"
@@ -83,6 +84,21 @@ TEST_F(WalTest, KeepsEveryConcurrentAppend) {
   const std::vector<std::string> payloads = read_payloads();
   EXPECT_EQ(payloads.size(), 8000U);
   EXPECT_EQ(std::ranges::count(payloads, "c"), 2000);
+}
+
+TEST_F(WalTest, SpacesGroupsOnlyWhileWritersQueue) {
+  const TimePoint previous_time(1s + 100us);
+  const auto append_with_queue_delay = [&](Duration delay) {
+    runtime::set_queue_delay(delay);
+    append_durably("a");
+    runtime::set_queue_delay({});
+    return (wal->get_next_group_time(previous_time) - TimePoint(1s)) / 1us;
+  };
+  EXPECT_EQ(append_with_queue_delay(1500us), 500);
+  EXPECT_EQ(append_with_queue_delay(400us), 100);
+  EXPECT_EQ(append_with_queue_delay(1s), 2000);
+  wal->end_term();
+  EXPECT_EQ(wal->get_next_group_time(previous_time), previous_time);
 }
 
 TEST_F(WalTest, BarrierRejectsOnlyLeanTransactions) {
