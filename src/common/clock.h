@@ -43,4 +43,11 @@ inline WallTime get_wall_time() {
   return (std::chrono::system_clock::now().time_since_epoch() - kPostgresEpochOffset) / 1us;
 }
 
+// Lags by up to 10 ms, and costs a fifth of get_wall_time.
+inline WallTime get_coarse_wall_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_REALTIME_COARSE, &time);
+  return (std::chrono::seconds(time.tv_sec) - kPostgresEpochOffset) / 1us + time.tv_nsec / 1000;
+}
+
 }  // namespace walshift

@@ -11,6 +11,43 @@ void throw_unknown_alternative(uint64_t index) {
   throw Error(sql_state::kDataCorrupted, "a variant has unknown alternative {}", index);
 }
 
+namespace {
+
+uint64_t make_tag(uint32_t number, protozero::pbf_wire_type type) {
+  return uint64_t{number} << 3 | static_cast<uint32_t>(type);
+}
+
+}  // namespace
+
+void TaggedEncoder::write_varint_field(uint32_t number, uint64_t value) const {
+  append_bounded(output_, 2 * kMaxVarintSize, [&](BufferWriter& writer) {
+    writer.write_varint(make_tag(number, protozero::pbf_wire_type::varint));
+    writer.write_varint(value);
+  });
+}
+
+void TaggedEncoder::write_string_field(uint32_t number, std::string_view value) const {
+  append_bounded(output_, 2 * kMaxVarintSize + value.size(), [&](BufferWriter& writer) {
+    writer.write_varint(make_tag(number, protozero::pbf_wire_type::length_delimited));
+    writer.write_string(value);
+  });
+}
+
+size_t TaggedEncoder::begin_message(uint32_t number) const {
+  write_string_field(number, "");  // The size of most messages has one byte too.
+  return output_.size();
+}
+
+void TaggedEncoder::end_message(size_t start_offset) const {
+  char size[kMaxVarintSize];
+  BufferWriter writer(size);
+  writer.write_varint(output_.size() - start_offset);
+  output_[start_offset - 1] = size[0];
+  if (const size_t extra_size = writer.get_end() - size - 1; extra_size != 0) {
+    output_.insert(start_offset, size + 1, extra_size);
+  }
+}
+
 void TaggedDecoder::check_wire_type(const protozero::pbf_reader& reader,
                                     protozero::pbf_wire_type expected_type) {
   if (reader.wire_type() != expected_type) {

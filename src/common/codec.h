@@ -29,8 +29,8 @@ void encode(const auto& value, FormatVersion version, std::string& output) {
     ByteWriter writer(output);
     internal::write_untagged(writer, {}, value);
   } else {
-    protozero::pbf_writer writer(output.append(internal::kTaggedPrefix));
-    internal::TaggedEncoder(output, version).write_field(writer, version, value);
+    internal::TaggedEncoder(output.append(internal::kTaggedPrefix), version)
+        .write_field(version, value);
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <protozero/pbf_reader.hpp>
-#include <protozero/pbf_writer.hpp>
 
 #include "common/codec_traits.h"
 
@@ -10,54 +9,58 @@
 // variant is a message with one field.
 namespace walshift::codec::internal {
 
+// Not protozero's writer, which needs three times the instructions for the resume point that
+// follows each response.
 class TaggedEncoder {
  public:
-  // `output` is the buffer of the writers that are passed to write_field.
-  TaggedEncoder(const std::string& output, FormatVersion version)
-      : output_(output), version_(version) {}
+  TaggedEncoder(std::string& output, FormatVersion version) : output_(output), version_(version) {}
 
   template <typename T>
-  void write_field(protozero::pbf_writer& writer, uint32_t number, const T& value) const {
+  void write_field(uint32_t number, const T& value) const {
     if constexpr (std::is_signed_v<T>) {
-      writer.add_sint64(number, value);
+      write_varint_field(number, protozero::encode_zigzag64(value));
     } else if constexpr (FixedWidth<T>) {
       narrow_integer<T>(widen_integer(value), number, version_);
-      writer.add_uint64(number, widen_integer(value));
+      write_varint_field(number, widen_integer(value));
     } else if constexpr (std::is_same_v<T, TimePoint>) {
-      write_field(writer, number, value.time_since_epoch());
+      write_field(number, value.time_since_epoch());
     } else if constexpr (std::is_same_v<T, Duration>) {
-      write_field(writer, number, value.count());
+      write_field(number, value.count());
     } else if constexpr (std::is_same_v<T, std::string>) {
-      writer.add_bytes(number, value);
+      write_string_field(number, value);
     } else if constexpr (kIsInstance<T, std::shared_ptr> || kIsInstance<T, std::optional>) {
       if (value) {
-        write_field(writer, number, *value);
+        write_field(number, *value);
       }
     } else if constexpr (List<T>) {
       static_assert(!List<typename T::value_type>, "wrap the inner list in a struct");
-      visit_elements(value, [&](const auto& element) { write_field(writer, number, element); });
+      visit_elements(value, [&](const auto& element) { write_field(number, element); });
     } else {
-      const size_t previous_size = output_.size();
-      write_message(protozero::pbf_writer(writer, number), value);
-      if (output_.size() == previous_size) {
-        writer.add_bytes(number, "");  // protozero discards an empty nested message.
-      }
+      const size_t start_offset = begin_message(number);
+      write_message(value);
+      end_message(start_offset);
     }
   }
 
  private:
   template <typename T>
-  void write_message(protozero::pbf_writer&& writer, const T& value) const {
+  void write_message(const T& value) const {
     if constexpr (kIsInstance<T, std::variant>) {
       check_alternative(value, version_);
-      std::visit([&](const auto& part) { write_field(writer, value.index() + 1, part); }, value);
+      std::visit([&](const auto& part) { write_field(value.index() + 1, part); }, value);
     } else {
       visit_fields(value, version_, false,
-                   [&](Field field, const auto& part) { write_field(writer, field.number, part); });
+                   [&](Field field, const auto& part) { write_field(field.number, part); });
     }
   }
 
-  const std::string& output_;
+  void write_varint_field(uint32_t number, uint64_t value) const;
+  void write_string_field(uint32_t number, std::string_view value) const;
+  // Returns the offset of the message's first field, which end_message needs.
+  size_t begin_message(uint32_t number) const;
+  void end_message(size_t start_offset) const;
+
+  std::string& output_;
   const FormatVersion version_;
 };
 

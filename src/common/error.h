@@ -31,8 +31,10 @@ class Error : public std::exception {
  public:
   using Fields = std::vector<std::pair<ErrorField, std::string>>;
 
+  // Not inlined, so that a check adds little code to its function.
   template <typename... Arguments>
-  Error(SqlState state, fmt::format_string<Arguments...> format, Arguments&&... arguments)
+  [[gnu::cold, gnu::noinline]] Error(SqlState state, fmt::format_string<Arguments...> format,
+                                     Arguments&&... arguments)
       : state_(state), message_(fmt::vformat(format, fmt::make_format_args(arguments...))) {}
 
   Error&& with_field(ErrorField field, std::string value) && {

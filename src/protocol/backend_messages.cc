@@ -20,25 +20,42 @@ void write_report(std::string& output, BackendType type, std::string_view severi
   writer.write_fixed('\0');
 }
 
+// For a message whose body has a known size, and whose fields cannot fail.
+[[gnu::always_inline]] inline void write_sized_message(std::string& output, BackendType type,
+                                                       size_t body_size, const auto& write_body) {
+  const size_t length = sizeof(uint32_t) + body_size;
+  append_bounded(output, sizeof(type) + length, [&](BufferWriter& writer) {
+    writer.write_fixed(type);
+    writer.write_big_endian(static_cast<uint32_t>(length));
+    write_body(writer);
+  });
+}
+
 }  // namespace
 
 void write_empty_message(std::string& output, BackendType type) {
-  const char message[] = {static_cast<char>(type), 0, 0, 0, sizeof(uint32_t)};
-  output.append(message, sizeof(message));
+  write_sized_message(output, type, 0, [](BufferWriter& /*writer*/) {});
 }
 
 void write_row_description(std::string& output, std::span<const FieldDescription> fields) {
-  MessageWriter writer(output, BackendType::kRowDescription);
-  writer.write_big_endian(static_cast<int16_t>(fields.size()));
+  constexpr size_t kFieldSizeWithoutName = 19;
+  size_t size = sizeof(int16_t);
   for (const FieldDescription& field : fields) {
-    writer.write_c_string(field.name);
-    writer.write_big_endian(field.table_oid);
-    writer.write_big_endian(field.column_number);
-    writer.write_big_endian(field.type_oid);
-    writer.write_big_endian(field.type_size);
-    writer.write_big_endian(field.type_modifier);
-    writer.write_big_endian(static_cast<int16_t>(field.format));
+    size += field.name.size() + kFieldSizeWithoutName;
   }
+  write_sized_message(output, BackendType::kRowDescription, size, [&](BufferWriter& writer) {
+    writer.write_big_endian(static_cast<int16_t>(fields.size()));
+    for (const FieldDescription& field : fields) {
+      writer.write_bytes(field.name);
+      writer.write_fixed('\0');
+      writer.write_big_endian(field.table_oid);
+      writer.write_big_endian(field.column_number);
+      writer.write_big_endian(field.type_oid);
+      writer.write_big_endian(field.type_size);
+      writer.write_big_endian(field.type_modifier);
+      writer.write_big_endian(static_cast<int16_t>(field.format));
+    }
+  });
 }
 
 void write_text_row(std::string& output, std::span<const std::optional<std::string>> values) {
@@ -54,11 +71,16 @@ void write_text_row(std::string& output, std::span<const std::optional<std::stri
 }
 
 void write_command_complete(std::string& output, std::string_view command_tag) {
-  MessageWriter(output, BackendType::kCommandComplete).write_c_string(command_tag);
+  write_sized_message(output, BackendType::kCommandComplete, command_tag.size() + 1,
+                      [&](BufferWriter& writer) {
+                        writer.write_bytes(command_tag);
+                        writer.write_fixed('\0');
+                      });
 }
 
 void write_ready_for_query(std::string& output, TransactionStatus status) {
-  MessageWriter(output, BackendType::kReadyForQuery).write_fixed(status);
+  write_sized_message(output, BackendType::kReadyForQuery, sizeof(status),
+                      [&](BufferWriter& writer) { writer.write_fixed(status); });
 }
 
 void write_parameter_status(std::string& output, std::string_view name, std::string_view value) {

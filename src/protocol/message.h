@@ -122,18 +122,26 @@ class MessageReader : public ByteReader {
   explicit MessageReader(std::string_view body) : ByteReader(body, sql_state::kProtocolViolation) {}
 
   std::string_view read_c_string() {
-    const size_t size = get_remaining().find('\0');
+    // Most names of portals are empty.
+    const size_t size = get_remaining().starts_with('\0') ? 0 : get_remaining().find('\0');
     if (size == std::string_view::npos) [[unlikely]] {
-      throw Error(sql_state::kProtocolViolation, "unterminated string in message");
+      throw_unterminated_string();
     }
-    return read_bytes(size + 1).substr(0, size);
+    return {read_bytes(size + 1).data(), size};
   }
 
   void expect_end() const {
     if (!is_at_end()) [[unlikely]] {
-      throw Error(sql_state::kProtocolViolation, "message has {} trailing bytes",
-                  get_remaining().size());
+      throw_trailing_bytes(get_remaining().size());
     }
+  }
+
+ private:
+  [[noreturn, gnu::noinline]] static void throw_unterminated_string() {
+    throw Error(sql_state::kProtocolViolation, "unterminated string in message");
+  }
+  [[noreturn, gnu::noinline]] static void throw_trailing_bytes(size_t size) {
+    throw Error(sql_state::kProtocolViolation, "message has {} trailing bytes", size);
   }
 };
 

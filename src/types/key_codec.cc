@@ -20,21 +20,37 @@ constexpr uint8_t kCompositeEndTag = 0x02;
 // or the complement of that if it is negative.
 constexpr uint8_t kZeroTag = 0x80;
 
-void append_integer(std::string& output, __int128 integer) {
-  int size = (std::bit_width(static_cast<__uint128_t>(integer < 0 ? ~integer : integer)) + 7) / 8;
-  output += static_cast<char>(integer < 0 ? ~(kZeroTag + size) : kZeroTag + size);
-  while (size-- > 0) {
-    output += static_cast<char>(integer >> (8 * size));
-  }
+template <typename Integer>
+void append_integer(std::string& output, Integer integer) {
+  const auto magnitude =
+      static_cast<std::make_unsigned_t<Integer>>(integer < 0 ? ~integer : integer);
+  int size = (std::bit_width(magnitude) + 7) / 8;
+  append_bounded(output, 1 + size, [&](BufferWriter& writer) {
+    writer.write_fixed(static_cast<uint8_t>(integer < 0 ? ~(kZeroTag + size) : kZeroTag + size));
+#pragma clang loop unroll(disable) vectorize(disable)
+    while (size-- > 0) {
+      writer.write_fixed(static_cast<uint8_t>(integer >> (8 * size)));
+    }
+  });
 }
 
 void append_bytes(std::string& output, std::string_view bytes) {
-  output += static_cast<char>(kBytesTag);
-  for (size_t offset; (offset = bytes.find('\0')) != std::string_view::npos;) {
-    output.append(bytes, 0, offset + 1).push_back('\xFF');
-    bytes.remove_prefix(offset + 1);
-  }
-  output.append(bytes).append(2, '\0');
+  const size_t escape_count =
+      bytes.find('\0') == std::string_view::npos ? 0 : std::ranges::count(bytes, '\0');
+  append_bounded(output, bytes.size() + escape_count + 3, [&](BufferWriter& writer) {
+    writer.write_fixed(kBytesTag);
+    if (escape_count == 0) {
+      writer.write_bytes(bytes);
+    } else {
+      for (const char byte : bytes) {
+        writer.write_fixed(byte);
+        if (byte == '\0') {
+          writer.write_fixed<uint8_t>(0xFF);
+        }
+      }
+    }
+    writer.write_fixed<uint16_t>(0);
+  });
 }
 
 // Skips one value whose bytes were XORed with `mask`. Returns false if it read kCompositeEndTag.
@@ -70,7 +86,10 @@ void append_key(std::string& output, const Value& value, Oid type, KeyOrder orde
     output += static_cast<char>(order.are_nulls_first == order.is_descending ? kHighNullTag
                                                                              : kLowNullTag);
   } else if (has_sort_integer(value, type)) {
-    append_integer(output, get_sort_integer(value, type));
+    const __int128 integer = get_sort_integer(value, type);
+    const auto narrow_integer = static_cast<int64_t>(integer);
+    narrow_integer == integer ? append_integer(output, narrow_integer)
+                              : append_integer(output, integer);
   } else if (value.get_kind() == Value::Kind::kBytes) {
     std::string buffer;
     append_bytes(output, get_sort_bytes(value, type, buffer));
@@ -82,7 +101,7 @@ void append_key(std::string& output, const Value& value, Oid type, KeyOrder orde
       append_key(output, composite.get_member(i), composite.get_member_type(i));
     }
     output += static_cast<char>(kCompositeEndTag);
-    append_integer(output, composite.get_lower_bound());
+    append_integer<int64_t>(output, composite.get_lower_bound());
   }
   if (order.is_descending) {
     for (char& byte : std::span(output).subspan(start_offset)) {

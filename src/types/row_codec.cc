@@ -41,6 +41,7 @@ class FieldCursor {
   bool is_at_end() const { return attribute_number_ == kEnd; }
   // At the end, the result exceeds every attribute number.
   uint64_t get_attribute_number() const { return attribute_number_; }
+  // At the end, the result is empty and follows the last field.
   std::string_view get_encoded_field() const { return field_; }
   bool is_reference() const { return encoding_ == Encoding::kReference; }
   ValueReference get_reference() const { return decode_reference(bytes_); }
@@ -49,6 +50,7 @@ class FieldCursor {
     const std::string_view input = reader_.get_remaining();
     if (input.empty()) {
       attribute_number_ = kEnd;
+      field_ = input;
       return;
     }
     const uint64_t header = read_varint();
@@ -73,11 +75,11 @@ class FieldCursor {
         bytes_ = reader_.read_bytes(read_varint());
         break;
     }
-    field_ = input.substr(0, input.size() - reader_.get_remaining().size());
+    field_ = {input.data(), reader_.get_remaining().data()};
   }
 
   // Skips the fields before `attribute_number`, and returns true if that field exists.
-  bool seek_field(uint64_t attribute_number) {
+  [[gnu::always_inline]] bool seek_field(uint64_t attribute_number) {
     while (attribute_number_ < attribute_number) {
       advance_field();
     }
@@ -159,13 +161,69 @@ const void* get_shared_address(const Value& value) {
   }
 }
 
+// The header of the highest attribute number has three bytes.
+constexpr size_t kMaxFieldOverhead = 3 + kMaxVarintSize;
+
+uint64_t make_header(AttributeNumber attribute_number, Encoding encoding) {
+  return attribute_number << kEncodingBits | static_cast<int>(encoding);
+}
+
+bool is_composite(const Value& value) { return value.get_kind() >= Value::Kind::kArray; }
+
+// `value` is not composite. This loads an external one, so that write_scalar_field cannot throw.
+[[gnu::always_inline]] inline size_t get_max_field_size(const Value& value) {
+  return kMaxFieldOverhead +
+         (value.get_kind() == Value::Kind::kBytes ? value.get_bytes().size() : 0);
+}
+
+[[gnu::always_inline]] inline void write_scalar_field(BufferWriter& writer,
+                                                      AttributeNumber attribute_number,
+                                                      const Value& value) {
+  if (const Value::Kind kind = value.get_kind(); kind == Value::Kind::kInteger) {
+    const int64_t integer = value.get_integer();
+    writer.write_varint(
+        make_header(attribute_number, integer < 0 ? Encoding::kNegativeVarint : Encoding::kVarint));
+    writer.write_varint(integer < 0 ? ~integer : integer);
+  } else if (kind == Value::Kind::kBytes) {
+    writer.write_varint(make_header(attribute_number, Encoding::kBytes));
+    writer.write_string(value.get_bytes());
+  } else if (kind == Value::Kind::kFloat) {
+    writer.write_varint(make_header(attribute_number, Encoding::kFloat));
+    writer.write_fixed(std::bit_cast<uint64_t>(value.get_float()));
+  } else {
+    writer.write_varint(make_header(attribute_number, Encoding::kNull));
+  }
+}
+
+void append_composite_field(std::string& output, AttributeNumber attribute_number,
+                            const Value& value) {
+  const bool is_array = value.get_kind() == Value::Kind::kArray;
+  std::string payload;
+  if (is_array) {
+    append_field(payload, 0, Value::from_integer(value.get_array().lower_bound));
+    for (const Value& element : value.get_array().elements) {
+      append_field(payload, 0, element);
+    }
+  } else {
+    const Record& record = value.get_record();
+    append_field(payload, 0, record.field_names);
+    for (size_t index = 0; index < record.fields.size(); ++index) {
+      append_field(payload, 0, Value::from_integer(record.field_types[index]));
+      append_field(payload, 0, record.fields[index]);
+    }
+  }
+  ByteWriter writer(output);
+  writer.write_varint(
+      make_header(attribute_number, is_array ? Encoding::kArray : Encoding::kRecord));
+  writer.write_string(payload);
+}
+
 }  // namespace
 
 void check_repeated_values(std::span<const Value> values) {
   const auto get_size = [](const Value& value) {
-    return value.get_kind() >= Value::Kind::kArray && !value.is_external()
-               ? get_expanded_size(value)
-               : value.get_shared_size();
+    return is_composite(value) && !value.is_external() ? get_expanded_size(value)
+                                                       : value.get_shared_size();
   };
   size_t size = 0;
   for (const Value& value : values) {
@@ -182,67 +240,39 @@ void check_repeated_values(std::span<const Value> values) {
 }
 
 void append_field(std::string& output, AttributeNumber attribute_number, const Value& value) {
-  ByteWriter writer(output);
-  const auto write_header = [&](Encoding encoding) {
-    writer.write_varint(attribute_number << kEncodingBits | static_cast<int>(encoding));
-  };
-  switch (value.get_kind()) {
-    case Value::Kind::kNull:
-      write_header(Encoding::kNull);
-      break;
-    case Value::Kind::kInteger: {
-      const int64_t integer = value.get_integer();
-      write_header(integer < 0 ? Encoding::kNegativeVarint : Encoding::kVarint);
-      writer.write_varint(integer < 0 ? ~integer : integer);
-      break;
-    }
-    case Value::Kind::kFloat:
-      write_header(Encoding::kFloat);
-      writer.write_fixed(std::bit_cast<uint64_t>(value.get_float()));
-      break;
-    case Value::Kind::kBytes:
-      write_header(Encoding::kBytes);
-      writer.write_string(value.get_bytes());
-      break;
-    case Value::Kind::kArray: {
-      std::string payload;
-      append_field(payload, 0, Value::from_integer(value.get_array().lower_bound));
-      for (const Value& element : value.get_array().elements) {
-        append_field(payload, 0, element);
-      }
-      write_header(Encoding::kArray);
-      writer.write_string(payload);
-      break;
-    }
-    case Value::Kind::kRecord: {
-      const Record& record = value.get_record();
-      std::string payload;
-      append_field(payload, 0, record.field_names);
-      for (size_t index = 0; index < record.fields.size(); ++index) {
-        append_field(payload, 0, Value::from_integer(record.field_types[index]));
-        append_field(payload, 0, record.fields[index]);
-      }
-      write_header(Encoding::kRecord);
-      writer.write_string(payload);
-      break;
-    }
+  if (is_composite(value)) {
+    return append_composite_field(output, attribute_number, value);
   }
+  append_bounded(output, get_max_field_size(value), [&](BufferWriter& writer) {
+    write_scalar_field(writer, attribute_number, value);
+  });
 }
 
 void append_row(std::string& output, std::span<const Value> values) {
   if (values.size() > std::numeric_limits<AttributeNumber>::max()) [[unlikely]] {
     throw Error(sql_state::kTooManyColumns, "cannot encode a row of {} columns", values.size());
   }
-  check_repeated_values(values);
+  size_t max_size = 0;
+  for (const Value& value : values) {
+    max_size +=
+        is_composite(value) || value.is_external() ? kLargeValueSize : get_max_field_size(value);
+  }
   AttributeNumber attribute_number = 0;
+  if (max_size < kLargeValueSize) [[likely]] {
+    return append_bounded(output, max_size, [&](BufferWriter& writer) {
+      for (const Value& value : values) {
+        write_scalar_field(writer, ++attribute_number, value);
+      }
+    });
+  }
+  check_repeated_values(values);
   for (const Value& value : values) {
     append_field(output, ++attribute_number, value);
   }
 }
 
 std::string encode_row(std::span<const Value> values) {
-  constexpr size_t kEstimatedFieldSize = 8;
-  size_t size = values.size() * kEstimatedFieldSize;
+  size_t size = values.size() * kMaxFieldOverhead;
   for (const Value& value : values) {
     size += value.get_kind() == Value::Kind::kBytes ? value.get_bytes().size() : 0;
   }
@@ -305,7 +335,7 @@ void append_reference_field(std::string& output, AttributeNumber attribute_numbe
   payload_writer.write_fixed(reference.checksum);
   payload_writer.write_fixed(reference.is_array);
   ByteWriter writer(output);
-  writer.write_varint(attribute_number << kEncodingBits | static_cast<int>(Encoding::kReference));
+  writer.write_varint(make_header(attribute_number, Encoding::kReference));
   writer.write_string(payload);
 }
 
@@ -324,29 +354,39 @@ Value decode_field(std::string_view row, AttributeNumber attribute_number,
 }
 
 void append_patch(std::string& output, std::string_view old_row, std::string_view new_row) {
-  FieldCursor old_cursor(old_row);
   for (FieldCursor cursor(new_row); !cursor.is_at_end(); cursor.advance_field()) {
-    if (!old_cursor.seek_field(cursor.get_attribute_number()) ||
-        old_cursor.get_encoded_field() != cursor.get_encoded_field()) {
-      output += cursor.get_encoded_field();
+    const std::string_view field = cursor.get_encoded_field();
+    // Most fields are unchanged, and then the old one needs no parsing.
+    if (old_row.starts_with(field)) {
+      old_row.remove_prefix(field.size());
+      continue;
     }
+    FieldCursor old_cursor(old_row);
+    const bool has_old_field = old_cursor.seek_field(cursor.get_attribute_number());
+    const std::string_view old_field = old_cursor.get_encoded_field();
+    if (old_field != field) {
+      output += field;
+    }
+    old_row.remove_prefix(old_field.data() - old_row.data() +
+                          (has_old_field ? old_field.size() : 0));
   }
 }
 
 void append_patched_row(std::string& output, std::string_view row, std::string_view patch) {
   output.reserve(output.size() + row.size() + patch.size());
   FieldCursor row_cursor(row);
-  FieldCursor patch_cursor(patch);
-  while (!row_cursor.is_at_end() || !patch_cursor.is_at_end()) {
-    if (row_cursor.get_attribute_number() == patch_cursor.get_attribute_number()) {
+  const char* uncopied_start = row.data();
+  for (FieldCursor cursor(patch); !cursor.is_at_end(); cursor.advance_field()) {
+    const bool is_replaced = row_cursor.seek_field(cursor.get_attribute_number());
+    const std::string_view old_field = row_cursor.get_encoded_field();
+    output += std::string_view(uncopied_start, old_field.data());
+    output += cursor.get_encoded_field();
+    uncopied_start = old_field.data() + (is_replaced ? old_field.size() : 0);
+    if (is_replaced) {
       row_cursor.advance_field();
     }
-    FieldCursor& source = row_cursor.get_attribute_number() < patch_cursor.get_attribute_number()
-                              ? row_cursor
-                              : patch_cursor;
-    output += source.get_encoded_field();
-    source.advance_field();
   }
+  output += row.substr(uncopied_start - row.data());
 }
 
 }  // namespace walshift::types

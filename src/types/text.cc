@@ -2,6 +2,8 @@
 
 #include <simdjson.h>
 
+#include <cstring>
+
 #include "common/error.h"
 #include "types/identifier.h"
 #include "types/type.h"
@@ -11,13 +13,27 @@ namespace {
 
 bool is_leading_byte(char byte) { return (byte & 0xC0) != 0x80; }
 
+bool is_nonzero_ascii(std::string_view text) {
+  if (text.size() < sizeof(uint64_t)) {
+    return std::ranges::all_of(text, [](char byte) { return static_cast<int8_t>(byte) > 0; });
+  }
+  // The subtraction sets the high bit of the first zero byte.
+  constexpr uint64_t kLowBits = 0x0101'0101'0101'0101;
+  uint64_t bits = 0;
+  for (size_t offset = 0; offset < text.size(); offset += sizeof(uint64_t)) {
+    uint64_t word = 0;
+    std::memcpy(&word, text.data() + std::min(offset, text.size() - sizeof(word)), sizeof(word));
+    bits |= word | (word - kLowBits);
+  }
+  return (bits & kLowBits << 7) == 0;
+}
+
 }  // namespace
 
 void check_utf8(std::string_view text) {
   // Most values are short and ASCII, where the setup of the library's check would dominate.
-  constexpr size_t kMaxShortSize = 32;
-  if (text.size() <= kMaxShortSize &&
-      std::ranges::all_of(text, [](char byte) { return static_cast<int8_t>(byte) > 0; })) {
+  constexpr size_t kMaxShortSize = 128;
+  if (text.size() <= kMaxShortSize && is_nonzero_ascii(text)) {
     return;
   }
   if (text.find('\0') != std::string_view::npos) {

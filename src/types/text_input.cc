@@ -1,3 +1,4 @@
+#include <array>
 #include <charconv>
 #include <cmath>
 #include <functional>
@@ -28,11 +29,6 @@ namespace {
 // An unsigned type also accepts the negative values of its width, which wrap around.
 template <typename Integer>
 Value parse_integer(std::string_view text, Oid type) {
-  Integer integer = 0;
-  if (std::is_signed_v<Integer> && std::from_chars(text.begin(), text.end(), integer) ==
-                                       std::from_chars_result{text.end(), {}}) [[likely]] {
-    return Value::from_integer(static_cast<int64_t>(integer));
-  }
   Scanner scanner(trim_spaces(text));
   const __int128 sign = scanner.read_sign();
   // PostgreSQL reads the unsigned types with strtoul, for which a leading zero means octal.
@@ -69,20 +65,37 @@ double parse_float(std::string_view text, Oid type) {
   return value;
 }
 
-std::string parse_uuid(std::string_view text) {
-  Scanner scanner(text);
-  const bool has_braces = scanner.consume('{');
-  std::string digits;
-  while (absl::ascii_isxdigit(scanner.peek_character())) {
-    digits += scanner.read_character();
-    if (digits.size() % 4 == 0 && digits.size() < 32) {
-      scanner.consume('-');
+Value parse_uuid(std::string_view text) {
+  static constexpr auto kDigitValues = [] {
+    std::array<uint8_t, 256> values{};
+    for (size_t character = 0; character < values.size(); ++character) {
+      values[character] = get_digit_value(static_cast<char>(character));
     }
+    return values;
+  }();
+  const bool has_braces = text.starts_with('{') && text.ends_with('}');
+  std::string_view digits = has_braces ? text.substr(1, text.size() - 2) : text;
+  char bytes[16];
+  // A hyphen can follow each group of four digits but the last.
+  for (size_t index = 0; index < sizeof(bytes); index += 2) {
+    if (index != 0 && digits.starts_with('-')) {
+      digits.remove_prefix(1);
+    }
+    if (digits.size() < 4) {
+      throw_invalid_text(kUuid, text);
+    }
+    const auto get_digit = [&](size_t i) { return kDigitValues[static_cast<uint8_t>(digits[i])]; };
+    if ((get_digit(0) | get_digit(1) | get_digit(2) | get_digit(3)) > 15) {
+      throw_invalid_text(kUuid, text);
+    }
+    bytes[index] = static_cast<char>(get_digit(0) << 4 | get_digit(1));
+    bytes[index + 1] = static_cast<char>(get_digit(2) << 4 | get_digit(3));
+    digits.remove_prefix(4);
   }
-  if (digits.size() != 32 || scanner.consume('}') != has_braces || !scanner.is_at_end()) {
+  if (!digits.empty()) {
     throw_invalid_text(kUuid, text);
   }
-  return decode_hex(digits);
+  return Value::from_bytes({bytes, sizeof(bytes)});
 }
 
 uint8_t parse_char(std::string_view text) {
@@ -249,8 +262,29 @@ std::optional<int64_t> parse_tid(std::string_view text) {
   return block_number << 16 | offset;
 }
 
-Value parse_unconstrained_value(std::string_view text, Type full_type,
-                                const FormatOptions& options) {
+// Accepts the most frequent input, which needs no other check: decimal digits that fit `type`.
+std::optional<int64_t> parse_plain_integer(std::string_view text, Oid type) {
+  constexpr size_t kMaxDigitCount = 18;
+  const bool is_negative = text.starts_with('-');
+  text.remove_prefix(is_negative ? 1 : 0);
+  if (text.empty() || text.size() > kMaxDigitCount) {
+    return std::nullopt;
+  }
+  int64_t magnitude = 0;
+  for (const char character : text) {
+    if (character < '0' || character > '9') {
+      return std::nullopt;
+    }
+    magnitude = 10 * magnitude + (character - '0');
+  }
+  if (type != kInt8 && magnitude > (type == kInt4 ? INT32_MAX : INT16_MAX)) {
+    return std::nullopt;
+  }
+  return is_negative ? -magnitude : magnitude;
+}
+
+[[gnu::noinline]] Value parse_unconstrained_value(std::string_view text, Type full_type,
+                                                  const FormatOptions& options) {
   const Oid type = full_type.oid;
   const auto require_valid = [&](auto result) {
     if (!result) {
@@ -307,7 +341,7 @@ Value parse_unconstrained_value(std::string_view text, Type full_type,
     case kCidr:
       return NetworkAddress::parse_text(text, type).to_value();
     case kUuid:
-      return Value::from_bytes(parse_uuid(text));
+      return parse_uuid(text);
     case kDate:
     case kTime:
     case kTimestamp:
@@ -346,9 +380,15 @@ Value parse_unconstrained_value(std::string_view text, Type full_type,
 }  // namespace
 
 Value parse_text(std::string_view text, Type type, const FormatOptions& options) {
+  if (is_integer_type(type.oid)) {
+    if (const std::optional<int64_t> integer = parse_plain_integer(text, type.oid)) {
+      return Value::from_integer(*integer);
+    }
+  }
   check_utf8(text);
-  return apply_typmod(parse_unconstrained_value(text, type, options), type,
-                      CastContext::kAssignment);
+  Value value = parse_unconstrained_value(text, type, options);
+  return type.typmod < 0 ? std::move(value)
+                         : apply_typmod(std::move(value), type, CastContext::kAssignment);
 }
 
 std::optional<bool> parse_bool(std::string_view text) {

@@ -3,6 +3,7 @@
 #include <charconv>
 #include <cmath>
 
+#include "common/bytes.h"
 #include "runtime/task.h"
 #include "types/byte_loops.h"
 #include "types/bytea.h"
@@ -127,6 +128,19 @@ void append_record(std::string& output, const Record& record, const FormatOption
   continue_building_value(output.size() - start_offset);
 }
 
+void append_uuid(std::string& output, std::string_view bytes) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  append_bounded(output, 2 * bytes.size() + 4, [&](BufferWriter& writer) {
+    for (size_t index = 0; index < bytes.size(); ++index) {
+      if (index == 4 || index == 6 || index == 8 || index == 10) {
+        writer.write_fixed('-');
+      }
+      writer.write_fixed(kDigits[static_cast<uint8_t>(bytes[index]) >> 4]);
+      writer.write_fixed(kDigits[bytes[index] & 15]);
+    }
+  });
+}
+
 }  // namespace
 
 void append_text(std::string& output, const Value& value, Oid type, const FormatOptions& options) {
@@ -171,11 +185,7 @@ void append_text(std::string& output, const Value& value, Oid type, const Format
       output += NetworkAddress::from_value(value).format_text(/*has_length=*/type == kCidr);
       break;
     case kUuid:
-      output += encode_hex(value.get_bytes())
-                    .insert(20, "-")
-                    .insert(16, "-")
-                    .insert(12, "-")
-                    .insert(8, "-");
+      append_uuid(output, value.get_bytes());
       break;
     case kDate:
     case kTime:

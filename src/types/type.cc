@@ -1,7 +1,5 @@
 #include "types/type.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <vector>
 
@@ -126,13 +124,6 @@ std::span<const TypeInfo> get_all_types() {
 }
 
 const TypeInfo* find_type(Oid oid) {
-  static const auto types_by_oid = [] {
-    absl::flat_hash_map<Oid, const TypeInfo*> index;
-    for (const TypeInfo& type : get_all_types()) {
-      index[type.oid] = &type;
-    }
-    return index;
-  }();
   if (is_user_type(oid)) {
     static const TypeInfo kEnumType{kAnyEnum, "anyenum", "anyenum", 4, Category::kEnum, kAnyArray};
     static const TypeInfo kEnumArrayType = make_array_type(kEnumType);
@@ -144,8 +135,15 @@ const TypeInfo* find_type(Oid oid) {
     }
     return is_enum_type(oid) ? &kEnumType : &kEnumArrayType;
   }
-  const auto entry = types_by_oid.find(oid);
-  return entry == types_by_oid.end() ? nullptr : entry->second;
+  static const auto types_by_oid = [] {
+    std::vector<const TypeInfo*> index;
+    for (const TypeInfo& type : get_all_types()) {
+      index.resize(std::max<size_t>(index.size(), type.oid + 1));
+      index[type.oid] = &type;
+    }
+    return index;
+  }();
+  return oid < types_by_oid.size() ? types_by_oid[oid] : nullptr;
 }
 
 const TypeInfo* find_type_by_name(std::string_view name) {

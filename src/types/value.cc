@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 
 #include "common/error.h"
 #include "types/external_value.h"
@@ -112,12 +113,36 @@ void Value::release_block(Block* block, Tag tag, size_t size) noexcept {
   }
 }
 
+// Two overlapping loads replace memcpy, whose narrow stores would stall the load of the result.
 Value Value::from_bytes(std::string_view bytes) {
-  if (bytes.size() < sizeof(Data)) {
-    Value value(static_cast<Tag>(kInlineBytesTag | bytes.size() << kInlineSizeShift), uint64_t{0});
-    bytes.copy(reinterpret_cast<char*>(&value.data_), bytes.size());
-    return value;
+  const size_t size = bytes.size();
+  if (size >= sizeof(Data)) {
+    return share_bytes(bytes);
   }
+  const auto load_integer = [&](size_t offset, auto integer) -> uint64_t {
+    std::memcpy(&integer, bytes.data() + offset, sizeof(integer));
+    return integer;
+  };
+  const auto load_both_ends = [&](auto integer) {
+    const size_t offset = size - sizeof(integer);
+    return load_integer(0, integer) | load_integer(offset, integer) << (8 * offset);
+  };
+  Value value(static_cast<Tag>(kInlineBytesTag | size << kInlineSizeShift), uint64_t{0});
+  if (size > sizeof(uint64_t)) {
+    value.data_.payload = load_integer(0, uint64_t{});
+    value.data_.tail |=
+        load_integer(size - sizeof(uint64_t), uint64_t{}) >> (8 * (sizeof(Data) - size));
+  } else if (size >= sizeof(uint32_t)) {
+    value.data_.payload = load_both_ends(uint32_t{});
+  } else if (size >= sizeof(uint16_t)) {
+    value.data_.payload = load_both_ends(uint16_t{});
+  } else if (size != 0) {
+    value.data_.payload = load_integer(0, uint8_t{});
+  }
+  return value;
+}
+
+[[gnu::noinline]] Value Value::share_bytes(std::string_view bytes) {
   check_value_size(bytes.size());
   Value value(kSharedBytesTag, new (operator new(sizeof(Block) + bytes.size())) Block);
   value.set_shared_size(bytes.size());

@@ -18,7 +18,8 @@ struct ValueReference;
 
 // An immutable, owning SQL value. A copy does not allocate and may be used on another thread.
 // A value has a representation but no SQL type; its column or expression supplies that.
-class Value {
+// The attribute lets functions take and return it in two registers.
+class [[clang::trivial_abi]] Value {
  public:
   enum class Kind {
     kNull,
@@ -153,6 +154,7 @@ class Value {
   [[noreturn]] static void throw_wrong_kind(Tag tag, Tag expected_tag);
   [[gnu::cold]] std::string_view load_external_bytes() const;
   static void release_block(Block* block, Tag tag, size_t size) noexcept;
+  static Value share_bytes(std::string_view bytes);
   void set_shared_size(size_t size);
 
   Data data_{};

@@ -15,6 +15,10 @@ constexpr std::string_view kWhitespace = " \t\r\n";
 
 // Returns nullopt if a preceding minus sign could change the type.
 std::optional<Oid> find_integer_type(std::string_view digits) {
+  constexpr size_t kMaxSmallDigitCount = 9;
+  if (digits.size() <= kMaxSmallDigitCount) {
+    return types::kInt4;
+  }
   int64_t value = 0;
   if (std::from_chars(digits.begin(), digits.end(), value).ec != std::errc() ||
       value == -int64_t{INT32_MIN}) {
@@ -73,7 +77,7 @@ class LiteralExtractor {
   bool follows_key_list() const { return follows_key_list_; }
 
  private:
-  void advance() {
+  [[gnu::noinline]] void advance() {
     is_previous_qualified_ = previous_.text == ".";
     previous_ = std::exchange(token_, lexer_.read_token());
     // A trailing comment stays in the template, because it can be malformed.
@@ -170,7 +174,7 @@ class LiteralExtractor {
       return false;
     }
     const std::string_view source(begin, previous_.text.end());
-    add_parameter(source, std::string(source), *type);
+    add_parameter(source, source, *type);
     return true;
   }
 
@@ -182,14 +186,15 @@ class LiteralExtractor {
     return true;
   }
 
-  void add_parameter(std::string_view source, std::string value, Oid type) {
+  template <typename Text>
+  void add_parameter(std::string_view source, Text&& value, Oid type) {
     constexpr size_t kTypicalLiteralCount = 16;
     if (result_.literals.empty()) {
       result_.text.reserve(uncopied_text_.size() + 4 * kTypicalLiteralCount);
       result_.literals.reserve(kTypicalLiteralCount);
       result_.literal_types.reserve(kTypicalLiteralCount);
     }
-    result_.literals.push_back(std::move(value));
+    result_.literals.emplace_back(std::forward<Text>(value));
     result_.literal_types.push_back(type);
     std::array<char, 24> name{' ', '$'};
     char* name_end = std::to_chars(&name[2], &name.back(), result_.literals.size()).ptr;

@@ -18,14 +18,6 @@ constexpr bool is_word_part(unsigned char character) {
   return is_word_start(character) || (character >= '0' && character <= '9');
 }
 
-constexpr auto kIsIdentifierPart = [] {
-  std::array<bool, 256> table{};
-  for (size_t character = 0; character < table.size(); ++character) {
-    table[character] = is_word_part(character) || character == '$';
-  }
-  return table;
-}();
-
 // The tokens between a pair of brackets, or between CASE and END. Each token can add one tree
 // level, but the terms of a list, an AND, an OR or a CASE are siblings.
 struct Group {
@@ -65,6 +57,23 @@ struct Group {
 };
 
 }  // namespace
+
+constexpr std::array<Lexer::CharacterClass, 256> Lexer::kCharacterClasses = [] {
+  std::array<CharacterClass, 256> classes{};
+  for (size_t character = 0; character < classes.size(); ++character) {
+    classes[character] = is_word_start(character)  ? kLetter
+                         : is_word_part(character) ? kDigit
+                                                   : kPlainSymbol;
+  }
+  for (const unsigned char character : std::string_view(" \t\n\v\f\r")) {
+    classes[character] = kSpace;
+  }
+  for (const unsigned char character : std::string_view("-/'\"")) {
+    classes[character] = kOpeningSymbol;
+  }
+  classes['$'] = kDollar;
+  return classes;
+}();
 
 bool Token::has_letters_of(std::string_view keyword) const {
   return std::ranges::equal(text, keyword, {},
@@ -148,7 +157,7 @@ TokenKind Lexer::skip_token() {
     return TokenKind::kString;
   }
   if (is_word_start(first)) {
-    while (kIsIdentifierPart[static_cast<unsigned char>(peek_character())]) {
+    while (get_character_class(peek_character()) >= kDollar) {
       ++offset_;
     }
     return TokenKind::kWord;
@@ -170,7 +179,7 @@ TokenKind Lexer::skip_token() {
   return TokenKind::kSymbol;
 }
 
-Token Lexer::read_token() {
+Token Lexer::read_any_token() {
   skip_whitespace(true);
   if (offset_ >= text_.size()) {
     return {};

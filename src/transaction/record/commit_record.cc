@@ -89,17 +89,22 @@ void encode_header(const CommitHeader& header, std::string& output) {
 }
 
 void encode_entry(const Entry& entry, std::string& output) {
-  ByteWriter writer(output);
   const unsigned field_mask = get_field_mask(entry.type);
-  writer.write_fixed(entry.type);
-  if (field_mask & kTableOid) {
-    writer.write_varint(entry.table_oid);
-  }
+  size_t max_size = sizeof(entry.type) + kMaxVarintSize;
   for (const auto& [field, member] : kStringFields) {
-    if (field_mask & field) {
-      writer.write_string(entry.*member);
-    }
+    max_size += field_mask & field ? kMaxVarintSize + (entry.*member).size() : 0;
   }
+  append_bounded(output, max_size, [&](BufferWriter& writer) {
+    writer.write_fixed(entry.type);
+    if (field_mask & kTableOid) {
+      writer.write_varint(entry.table_oid);
+    }
+    for (const auto& [field, member] : kStringFields) {
+      if (field_mask & field) {
+        writer.write_string(entry.*member);
+      }
+    }
+  });
 }
 
 std::string encode_truncation(const Truncation& truncation) {

@@ -101,6 +101,43 @@ TEST(FormatTest, TextAndBinaryRoundTrip) {
   }
 }
 
+TEST(ValueTest, KeepsBytesOfEverySize) {
+  const std::string_view text = "abcdefghijklmnopq\xFF";
+  for (size_t offset = 0; offset <= text.size(); ++offset) {
+    const Value value = Value::from_bytes(text.substr(offset));
+    EXPECT_EQ(value.get_bytes(), text.substr(offset));
+  }
+}
+
+TEST(TextInputTest, RejectsAnInvalidByteAtEveryOffset) {
+  for (size_t size = 1; size <= 20; ++size) {
+    for (size_t offset = 0; offset < size; ++offset) {
+      for (const char byte : {'\0', '\x80', '\xFF'}) {
+        std::string text(size, '\x7F');
+        text[offset] = byte;
+        EXPECT_EQ(capture_sql_state([&] { parse_text(text, kText); }),
+                  sql_state::kCharacterNotInRepertoire);
+      }
+    }
+  }
+}
+
+TEST(TextInputTest, AcceptsHyphensOnlyBetweenGroupsOfAUuid) {
+  for (const std::string_view text :
+       {"A0EEBC999C0B4EF8BB6D6BB9BD380A11", "{a0ee-bc99-9c0b-4ef8-bb6d-6bb9-bd38-0a11}"}) {
+    EXPECT_EQ(format_text(parse_text(text, kUuid), kUuid), "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11");
+  }
+  for (const std::string_view text :
+       {"", "{}", "-a0eebc999c0b4ef8bb6d6bb9bd380a11", "a0eebc999c0b4ef8bb6d6bb9bd380a11-",
+        "a0-eebc999c0b4ef8bb6d6bb9bd380a11", "a0ee--bc999c0b4ef8bb6d6bb9bd380a11",
+        "{a0eebc999c0b4ef8bb6d6bb9bd380a11", "a0eebc999c0b4ef8bb6d6bb9bd380a11}",
+        "a0eebc999c0b4ef8bb6d6bb9bd380a1", "a0eebc999c0b4ef8bb6d6bb9bd380a1g"}) {
+    EXPECT_EQ(capture_sql_state([&] { parse_text(text, kUuid); }),
+              sql_state::kInvalidTextRepresentation)
+        << text;
+  }
+}
+
 TEST(RowCodecTest, RowsRoundTrip) {
   for (const auto& [type, values] : make_samples()) {
     Row decoded(values.size());
