@@ -1,11 +1,20 @@
 #include "transaction/write_set.h"
 
+#include <absl/hash/hash.h>
+
 #include "common/cache_line.h"
-#include "common/checksum.h"
 #include "runtime/task.h"
 #include "storage/batch.h"
 
 namespace walshift::transaction {
+namespace {
+
+// Its seed differs between processes, so a client cannot choose keys that collide.
+uint32_t hash_key(std::string_view key) {
+  return static_cast<uint32_t>(absl::Hash<std::string_view>()(key));
+}
+
+}  // namespace
 
 // Not inline, because value initialization would then clear initial_buffer_.
 WriteSet::WriteSet() = default;
@@ -27,31 +36,68 @@ std::string_view WriteSet::copy_bytes(std::string_view bytes) {
   return storage::copy_to_arena(arena_, bytes);
 }
 
+// Returns the slot that has `key`, or else the empty one that it would get.
+size_t WriteSet::find_slot(std::string_view key, uint32_t key_hash) const {
+  for (size_t slot = key_hash;; ++slot) {
+    slot &= slots_.size() - 1;
+    const uint32_t index = slots_[slot];
+    if (index == kNoIndex || (writes_[index].key_hash == key_hash && writes_[index].key == key)) {
+      return slot;
+    }
+  }
+}
+
+// In the order of the writes, so that removing the last one never interrupts a probe sequence.
+void WriteSet::grow_slots() {
+  slots_.assign(2 * slots_.size(), kNoIndex);
+  for (uint32_t index = 0; index < writes_.size(); ++index) {
+    if (const LinkedWrite& write = writes_[index]; !write.key.empty()) {
+      slots_[find_slot(write.key, write.key_hash)] = index;
+    }
+  }
+}
+
 void WriteSet::add_write(const Write& write) {
   constexpr size_t kKeyMapNodeSize = 56;
-  memory_size_ += sizeof(LinkedWrite) + kKeyMapNodeSize;
-  uint32_t previous_index = kNoIndex;
-  if (!write.key.empty()) {
-    key_filter_.set(compute_checksum(write.key) % kFilterSize);
-    uint32_t& last_index =
-        last_indexes_.try_emplace(last_indexes_.end(), write.key, kNoIndex)->second;
-    previous_index = std::exchange(last_index, static_cast<uint32_t>(writes_.size()));
-  }
-  if (previous_index != kNoIndex) {
-    writes_[previous_index].is_overwritten = true;
-  }
   constexpr size_t kInitialCapacity = 8;
+  memory_size_ += sizeof(LinkedWrite) + kKeyMapNodeSize + 2 * sizeof(uint32_t);
+  if (2 * writes_.size() >= slots_.size()) {
+    grow_slots();
+  }
   writes_.reserve(kInitialCapacity);
-  writes_.push_back({write, previous_index});
-  writes_.back().index = get_write_count() - 1;
+  LinkedWrite& added = writes_.emplace_back(write);
+  added.index = get_write_count() - 1;
+  if (!added.key.empty()) {
+    added.key_hash = hash_key(added.key);
+    added.previous_index = std::exchange(slots_[find_slot(added.key, added.key_hash)],
+                                         static_cast<uint32_t>(writes_.size() - 1));
+  }
+  if (added.previous_index != kNoIndex) {
+    writes_[added.previous_index].is_overwritten = true;
+  }
+}
+
+const WriteSet::KeyMap& WriteSet::sort_keys(size_t write_count) const {
+  while (sorted_count_ < writes_.size() && writes_[sorted_count_].index < write_count) {
+    if (const std::string_view key = writes_[sorted_count_].key; !key.empty()) {
+      sorted_keys_.insert_or_assign(sorted_keys_.end(), key, static_cast<uint32_t>(sorted_count_));
+    }
+    ++sorted_count_;
+    runtime::yield_if_due();
+  }
+  return sorted_keys_;
 }
 
 void WriteSet::truncate_writes(size_t write_count) {
   for (; !writes_.empty() && get_write_count() > write_count; writes_.pop_back()) {
     const LinkedWrite& write = writes_.back();
     if (!write.key.empty()) {
-      last_indexes_[write.key] = write.previous_index;
+      slots_[find_slot(write.key, write.key_hash)] = write.previous_index;
+      if (sorted_count_ == writes_.size()) {
+        sorted_keys_[write.key] = write.previous_index;
+      }
     }
+    sorted_count_ = std::min(sorted_count_, writes_.size() - 1);
     if (write.previous_index != kNoIndex) {
       writes_[write.previous_index].is_overwritten = false;
     }
@@ -71,14 +117,9 @@ const Write* WriteSet::find_visible_write(uint32_t last_index, size_t write_coun
 }
 
 const Write* WriteSet::find_write(std::string_view key, size_t write_count) const {
-  const Write* write = nullptr;
-  // A load in key order needs no search.
-  if (!last_indexes_.empty() && key_filter_[compute_checksum(key) % kFilterSize] &&
-      key <= last_indexes_.rbegin()->first) {
-    if (const auto found = last_indexes_.find(key); found != last_indexes_.end()) {
-      write = find_visible_write(found->second, write_count);
-    }
-  }
+  const Write* write = writes_.empty()
+                           ? nullptr
+                           : find_visible_write(slots_[find_slot(key, hash_key(key))], write_count);
   return write != nullptr || spill_ == nullptr ? write
                                                : spill_reader_->find_write(key, write_count);
 }
@@ -160,7 +201,8 @@ WriteSet::Cursor::Cursor(std::shared_ptr<const WriteSet> write_set, size_t write
       write_count_(write_count),
       range_(std::move(range)),
       is_forward_(direction == storage::Direction::kForward),
-      position_(write_set_->last_indexes_.lower_bound(is_forward_ ? range_.begin : range_.end)),
+      position_(
+          write_set_->sort_keys(write_count).lower_bound(is_forward_ ? range_.begin : range_.end)),
       memory_write_(read_memory_write()) {
   if (write_set_->spill_ != nullptr) {
     spill_cursor_ =
@@ -187,7 +229,7 @@ void WriteSet::Cursor::advance() {
 }
 
 std::optional<Write> WriteSet::Cursor::read_memory_write() {
-  const KeyMap& keys = write_set_->last_indexes_;
+  const KeyMap& keys = write_set_->sorted_keys_;
   while (position_ != (is_forward_ ? keys.end() : keys.begin())) {
     const auto& [key, last_index] = is_forward_ ? *position_++ : *--position_;
     if (is_forward_ ? key >= range_.end : key < range_.begin) {

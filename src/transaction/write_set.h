@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
-#include <bitset>
 #include <map>
 #include <memory>
 #include <memory_resource>
@@ -55,22 +56,31 @@ class WriteSet {
 
  private:
   static constexpr uint32_t kNoIndex = UINT32_MAX;
-  static constexpr size_t kFilterSize = 512;
+  static constexpr size_t kInitialSlotCount = 16;
 
   struct LinkedWrite : Write {
     uint32_t previous_index = kNoIndex;  // In writes_, of the preceding write to the key.
+    uint32_t key_hash = 0;
     bool is_overwritten = false;
   };
   using KeyMap = std::pmr::map<std::string_view, uint32_t>;
 
+  size_t find_slot(std::string_view key, uint32_t key_hash) const;
+  void grow_slots();
+  const KeyMap& sort_keys(size_t write_count) const;
   const Write* find_visible_write(uint32_t last_index, size_t write_count) const;
 
   std::array<std::byte, 1280> initial_buffer_;  // Holds a typical transaction.
-  std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(), initial_buffer_.size()};
+  mutable std::pmr::monotonic_buffer_resource arena_{initial_buffer_.data(),
+                                                     initial_buffer_.size()};
   std::vector<LinkedWrite> writes_;
-  KeyMap last_indexes_{&arena_};  // Never shrinks, so that cursors stay valid.
-  // Has a bit for each key of last_indexes_. Most reads are of other keys, and skip the search.
-  std::bitset<kFilterSize> key_filter_;
+  // A hash table with linear probing, of the index of each key's last write.
+  absl::InlinedVector<uint32_t, kInitialSlotCount> slots_ =
+      decltype(slots_)(kInitialSlotCount, kNoIndex);
+  // The same indexes in key order, for the first sorted_count_ writes. Only cursors need them, and
+  // most transactions have none. It never shrinks, so that cursors stay valid.
+  mutable KeyMap sorted_keys_{&arena_};
+  mutable size_t sorted_count_ = 0;
   size_t memory_size_ = 0;
 
   const std::shared_ptr<Spill> spill_;
@@ -78,7 +88,8 @@ class WriteSet {
   const std::unique_ptr<Spill::Reader> spill_reader_;
 };
 
-// Visits the last visible write to each key of a range. Later writes do not affect it.
+// Visits the last visible write to each key of a range. Later writes do not affect it. The first
+// cursor with its `write_count` modifies the write set, and can yield.
 class WriteSet::Cursor {
  public:
   Cursor(std::shared_ptr<const WriteSet> write_set, size_t write_count, storage::KeyRange range,
