@@ -11,7 +11,6 @@
 namespace walshift::protocol {
 namespace {
 
-constexpr size_t kLengthSize = sizeof(uint32_t);
 constexpr size_t kPipelineInputSize = 8 << 10;
 constexpr size_t kMinInputGrowth = 1 << 10;
 
@@ -88,14 +87,6 @@ std::optional<Message> Connection::discard_message(TimePoint deadline) {
   return Message{type, has_empty_name ? std::string_view("\0", 1) : std::string_view()};
 }
 
-std::optional<Message> Connection::make_message(std::optional<std::string_view> frame) {
-  if (!frame) {
-    return std::nullopt;
-  }
-  input_offset_ += frame->size();
-  return Message{static_cast<FrontendType>(frame->front()), frame->substr(1 + kLengthSize)};
-}
-
 FrontendType Connection::peek_message_type() {
   while (!has_buffered_input()) {
     if (message_memory_) [[unlikely]] {
@@ -145,9 +136,8 @@ size_t Connection::get_frame_size(size_t type_size) const {
   if (buffered_size < type_size + kLengthSize) {
     return 0;
   }
-  const size_t length = ByteReader({input_.data() + input_start_ + type_size, kLengthSize})
-                            .read_big_endian<uint32_t>();
-  if (length < kLengthSize || length - kLengthSize > max_message_size_) [[unlikely]] {
+  const size_t length = get_frame_length(type_size);
+  if (!is_valid_length(length)) [[unlikely]] {
     throw Error(sql_state::kProtocolViolation, "invalid message length {}: the limit is {} bytes",
                 length, max_message_size_)
         .mark_fatal();
@@ -165,9 +155,7 @@ std::optional<std::string_view> Connection::read_frame(size_t type_size, TimePoi
   while (true) {
     const size_t frame_size = get_frame_size(type_size);
     if (frame_size != 0 && frame_size <= input_end_ - input_start_) {
-      const std::string_view frame(input_.data() + input_start_, frame_size);
-      input_start_ += frame_size;
-      return frame;
+      return take_frame(frame_size);
     }
     if (frame_size > runtime::MemoryPool::kMaxExemptSize && !message_memory_) {
       if (before_wait != nullptr) {
@@ -253,7 +241,9 @@ std::span<char> Connection::reserve_input() {
       input_end_ == input_.size() && (input_start_ == 0 || input_.size() < kPipelineInputSize);
   if (input_start_ != 0) {
     input_end_ -= input_start_;
-    std::memmove(input_.data(), input_.data() + input_start_, input_end_);
+    if (input_end_ != 0) {
+      std::memmove(input_.data(), input_.data() + input_start_, input_end_);
+    }
     input_start_ = 0;
   }
   if (should_grow) {

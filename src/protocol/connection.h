@@ -8,6 +8,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "common/clock.h"
 #include "common/prefetch_list.h"
@@ -49,6 +50,18 @@ class Connection {
 
   // Like read_message, but never waits.
   std::optional<Message> try_read_message() { return read_message(TimePoint::min()); }
+
+  // Like try_read_message, but reads nothing from the transport, and leaves a large or malformed
+  // message to the other methods.
+  std::optional<Message> take_buffered_message() {
+    const size_t buffered_size = input_end_ - input_start_;
+    if (buffered_size <= kLengthSize || message_memory_) {
+      return std::nullopt;
+    }
+    const size_t length = get_frame_length(1);
+    return is_valid_length(length) && length < buffered_size ? make_message(take_frame(1 + length))
+                                                             : std::nullopt;
+  }
 
   // Waits for the first byte of the next message, and consumes nothing.
   FrontendType peek_message_type();
@@ -153,13 +166,31 @@ class Connection {
 
  private:
   static constexpr size_t kFlushThreshold = 64 << 10;
+  static constexpr size_t kLengthSize = sizeof(uint32_t);
+
+  bool is_valid_length(size_t length) const {
+    return length >= kLengthSize && length - kLengthSize <= max_message_size_;
+  }
+  std::string_view take_frame(size_t size) {
+    return {input_.data() + std::exchange(input_start_, input_start_ + size), size};
+  }
+  std::optional<Message> make_message(std::optional<std::string_view> frame) {
+    if (!frame) {
+      return std::nullopt;
+    }
+    input_offset_ += frame->size();
+    return Message{static_cast<FrontendType>(frame->front()), frame->substr(1 + kLengthSize)};
+  }
 
   // `type_size` is 1 for a message and 0 for a startup packet. A frame includes its header.
+  size_t get_frame_length(size_t type_size) const {
+    return ByteReader({input_.data() + input_start_ + type_size, kLengthSize})
+        .read_big_endian<uint32_t>();
+  }
   size_t get_frame_size(size_t type_size) const;  // 0 if the header is incomplete.
   std::optional<std::string_view> read_frame(size_t type_size, TimePoint deadline,
                                              runtime::Interrupts interrupts,
                                              const WaitCallback* before_wait = nullptr);
-  std::optional<Message> make_message(std::optional<std::string_view> frame);
   bool acquire_message_memory(size_t frame_size, TimePoint deadline,
                               runtime::Interrupts interrupts);
   [[nodiscard]] auto record_wait();

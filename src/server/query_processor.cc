@@ -23,15 +23,21 @@ using protocol::MessageReader;
 // How long a session keeps the memory of a large statement between two messages of a pipeline.
 constexpr Duration kRequestMemoryTimeout = 100ms;
 
-void read_formats(MessageReader& reader, Formats& formats) {
-  formats.resize(reader.read_big_endian<uint16_t>());
-  for (Format& format : formats) {
-    format = static_cast<Format>(reader.read_big_endian<int16_t>());
-    if (format != Format::kText && format != Format::kBinary) {
-      throw Error(sql_state::kInvalidParameterValue, "unsupported format code: {}",
-                  static_cast<int>(format));
-    }
+Format read_format(MessageReader& reader) {
+  const auto format = static_cast<Format>(reader.read_big_endian<int16_t>());
+  if (format != Format::kText && format != Format::kBinary) {
+    throw Error(sql_state::kInvalidParameterValue, "unsupported format code: {}",
+                static_cast<int>(format));
   }
+  return format;
+}
+
+Formats read_formats(MessageReader& reader) {
+  Formats formats;
+  for (size_t count = reader.read_big_endian<uint16_t>(); count > 0; --count) {
+    formats.push_back(read_format(reader));
+  }
+  return formats;
 }
 
 void check_format_count(const Formats& formats, size_t value_count, std::string_view noun) {
@@ -178,7 +184,7 @@ class QueryProcessor {
       }
       if (needs_input) {
         prefetch_bound_statement(message);
-        task_.yield_to_batch();
+        session_.yield_to_batch();
       }
       if (is_skipping_until_sync_ && message.type != FrontendType::kSync) {
         continue;
@@ -320,6 +326,11 @@ class QueryProcessor {
   protocol::Message read_message() {
     // A client that pipelines reads never makes its session wait.
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
+    const std::optional<protocol::Message> message = connection_.take_buffered_message();
+    return message ? *message : receive_message();
+  }
+
+  protocol::Message receive_message() {
     if (session_.has_request_memory()) [[unlikely]] {
       if (const auto message = try_read_message(make_deadline(kRequestMemoryTimeout))) {
         return *message;
@@ -528,7 +539,7 @@ class QueryProcessor {
     }
   }
 
-  // A template bypasses the checks of prepare_statement.
+  // A template or a cached plan bypasses the checks of prepare_statement.
   bool can_use_template() const {
     return block_.get_state() != TransactionBlock::State::kFailed &&
            message_offset_ >= std::max(unrepeatable_end_offset_, canceled_end_offset_);
@@ -552,8 +563,10 @@ class QueryProcessor {
     if (is_last && session_.get_relay() != nullptr && statement->is_unchained_commit()) {
       expect_commit("COMMIT", /*ends_request=*/true);
     }
-    const std::string tag =
-        Portal(std::move(statement), std::move(parameters)).execute_with_description(session_);
+    std::optional<Portal> portal(std::in_place, std::move(statement), std::move(parameters));
+    const std::string tag(portal->execute_with_description(session_));
+    const std::optional<WallTime> end_time = portal->get_end_time();
+    portal.reset();
     // A client takes the last CommandComplete as the confirmation of the commit.
     if (is_last) {
       expect_commit(tag, /*ends_request=*/true);
@@ -561,7 +574,13 @@ class QueryProcessor {
     }
     protocol::write_command_complete(connection_.get_output(), tag);
     connection_.flush_if_full();
-    session_.end_statement();
+    end_statement(end_time);
+  }
+
+  // The statement has ended at `execution_end_time` unless a commit has followed.
+  void end_statement(std::optional<WallTime> execution_end_time) {
+    session_.end_statement(block_.get_state() != TransactionBlock::State::kIdle ? execution_end_time
+                                                                                : std::nullopt);
   }
 
   void add_statement(const ParseMessage& message) {
@@ -571,12 +590,14 @@ class QueryProcessor {
       statements_.remove_statement(name);
     }
     session_.release_request_memory();
-    // A named statement is executed often, so it gets a plan of its own.
-    PreparedStatementPtr statement = name.empty() && parameter_oids.empty() &&
-                                             text.find("$1") == std::string_view::npos &&
-                                             can_use_template()
-                                         ? PreparedStatement::prepare_from_template(session_, text)
-                                         : nullptr;
+    PreparedStatementPtr statement;
+    if (can_use_template()) {
+      if (!parameter_oids.empty() || text.find("$1") != std::string_view::npos) {
+        statement = PreparedStatement::prepare_from_cache(session_, text, parameter_oids);
+      } else if (name.empty()) {  // A named statement is executed often, so it gets its own plan.
+        statement = PreparedStatement::prepare_from_template(session_, text);
+      }
+    }
     statements_.add_statement(
         name, statement ? std::move(statement) : prepare_text(text, parameter_oids));
   }
@@ -611,8 +632,7 @@ class QueryProcessor {
     block_.get_transaction();  // Its end closes the portal.
     statement->refresh_catalog_for_parameters(session_);
     types::Row parameters = read_parameters(reader, statement->get_parameter_types());
-    Formats result_formats;
-    read_formats(reader, result_formats);
+    Formats result_formats = read_formats(reader);
     reader.expect_end();
     if (const ResultColumns* columns = statement->find_result_columns()) {
       check_format_count(result_formats, columns->size(), "result columns");
@@ -622,27 +642,28 @@ class QueryProcessor {
       parameter_size += parameter.get_shared_size() == 0 ? 0 : types::get_expanded_size(parameter);
     }
     connection_.keep_message_memory();
+    const bool starts_query = !portal_name.empty() && statement->is_select();
     auto portal = std::make_shared<Portal>(std::move(statement), std::move(parameters),
                                            std::move(result_formats), parameter_size);
     // First, because a write in WITH runs the whole query, and a slot's consumer needs its portal.
-    statements_.add_portal(portal_name, portal);
-    if (!portal_name.empty() && portal->get_statement().is_select()) {
-      portal->start(
-          session_);  // Other statements can precede Execute, and must not affect the result.
+    statements_.add_portal(portal_name, std::move(portal));
+    // Other statements can precede Execute, and must not affect the result.
+    if (starts_query) {
+      PortalPtr(statements_.get_portal(portal_name))->start(session_);
     }
     write_empty_message(connection_.get_output(), BackendType::kBindComplete);
   }
 
   types::Row read_parameters(MessageReader& reader,
                              const std::vector<types::Type>& parameter_types) {
-    read_formats(reader, parameter_formats_);
+    const Formats formats = read_formats(reader);
     const size_t parameter_count = reader.read_big_endian<uint16_t>();
     if (parameter_count != parameter_types.size()) {
       throw Error(sql_state::kProtocolViolation,
                   "bind message supplies {} parameters, but the prepared statement requires {}",
                   parameter_count, parameter_types.size());
     }
-    check_format_count(parameter_formats_, parameter_count, "parameters");
+    check_format_count(formats, parameter_count, "parameters");
     types::Row parameters(parameter_count);
     size_t growth = 0;  // As of numbers with an exponent.
     for (size_t index = 0; index < parameter_count; ++index) {
@@ -652,11 +673,14 @@ class QueryProcessor {
       }
       const std::string_view bytes = reader.read_bytes(static_cast<uint32_t>(size));
       parameters[index] =
-          get_format(parameter_formats_, index) == Format::kText
+          get_format(formats, index) == Format::kText
               ? types::parse_text(bytes, parameter_types[index], session_.get_format_options())
               : types::parse_binary(bytes, parameter_types[index], session_.get_format_options());
-      growth += std::max(types::get_expanded_size(parameters[index]), bytes.size()) - bytes.size();
-      types::check_new_value_size(growth);
+      if (parameters[index].get_kind() >= types::Value::Kind::kBytes) {
+        growth +=
+            std::max(types::get_expanded_size(parameters[index]), bytes.size()) - bytes.size();
+        types::check_new_value_size(growth);
+      }
     }
     return parameters;
   }
@@ -681,14 +705,14 @@ class QueryProcessor {
 
   void handle_describe(Target target) {
     std::string& output = connection_.get_output();
-    const PreparedStatement& statement = target.is_portal
-                                             ? get_portal(target.name)->get_statement()
-                                             : *statements_.load_statement(target.name);
+    const Portal* portal = target.is_portal ? get_portal(target.name).get() : nullptr;
+    const PreparedStatement& statement =
+        portal != nullptr ? portal->get_statement() : *statements_.load_statement(target.name);
     if (statement.find_result_columns() != nullptr) {
       block_.check_not_failed();
     }
-    if (target.is_portal) {
-      return get_portal(target.name)->write_description(output);
+    if (portal != nullptr) {
+      return portal->write_description(output);
     }
     {
       protocol::MessageWriter writer(output, BackendType::kParameterDescription);
@@ -716,13 +740,13 @@ class QueryProcessor {
     std::string& output = connection_.get_output();
     if (portal->get_statement().is_empty()) {
       write_empty_message(output, BackendType::kEmptyQueryResponse);
-    } else if (const std::optional<std::string> tag = portal->execute(session_, max_row_count)) {
+    } else if (const auto tag = portal->execute(session_, max_row_count)) {
       continue_implicit_transaction(portal->get_statement());
       protocol::write_command_complete(output, *tag);
     } else {
       write_empty_message(output, BackendType::kPortalSuspended);
     }
-    session_.end_statement();
+    end_statement(portal->get_end_time());
   }
 
   // Decides whether the next statements of a pipeline join the transaction of `statement`.
@@ -751,7 +775,6 @@ class QueryProcessor {
   protocol::Connection& connection_ = session_.get_connection();
   TransactionBlock& block_ = session_.get_transaction_block();
   StatementRegistry& statements_ = session_.get_statements();
-  Formats parameter_formats_;  // A member so that Bind reuses its capacity.
   bool is_skipping_until_sync_ = false;
   bool is_paused_by_flush_ = false;
   bool has_bound_portal_ = false;       // In the current transaction.

@@ -7,8 +7,8 @@
 
 namespace walshift::transaction {
 
-TransactionContext::TransactionContext(Database& database, const TransactionOptions& options)
-    : database_(database), options_(options) {}
+TransactionContext::TransactionContext(Database& database, TransactionOptions options)
+    : database_(database), options_(std::move(options)) {}
 
 TransactionContext::~TransactionContext() {
   end_xid();
@@ -40,10 +40,6 @@ void TransactionContext::confirm_term() const {
   }
 }
 
-TimePoint TransactionContext::get_lock_deadline() const {
-  return lock_timeout_ == Duration::zero() ? kNoDeadline : make_deadline(lock_timeout_);
-}
-
 const std::shared_ptr<PrimaryState>& TransactionContext::find_primary_state() {
   if (primary_state_ == nullptr) {
     primary_state_ = database_.find_primary_state(options_.term);
@@ -51,7 +47,7 @@ const std::shared_ptr<PrimaryState>& TransactionContext::find_primary_state() {
   return primary_state_;
 }
 
-const std::shared_ptr<PrimaryState>& TransactionContext::share_primary_state() {
+const std::shared_ptr<PrimaryState>& TransactionContext::load_primary_state() {
   if (find_primary_state() == nullptr) {
     throw_term_ended(options_.term);
   }

@@ -44,7 +44,7 @@ struct TransactionOptions {
 // The options of one transaction, and the resources that its parts create on first use.
 class TransactionContext {
  public:
-  TransactionContext(Database& database, const TransactionOptions& options);
+  TransactionContext(Database& database, TransactionOptions options);
   ~TransactionContext();
 
   Database& get_database() const { return database_; }
@@ -64,13 +64,17 @@ class TransactionContext {
 
   // A lock wait longer than `timeout` throws 55P03. Zero disables the limit.
   void set_lock_timeout(Duration timeout) { lock_timeout_ = timeout; }
-  TimePoint get_lock_deadline() const;
+  TimePoint get_lock_deadline() const {
+    return lock_timeout_ == Duration::zero() ? kNoDeadline : make_deadline(lock_timeout_);
+  }
 
   // Returns null if the term ended before the transaction first used it.
   const std::shared_ptr<PrimaryState>& find_primary_state();
 
   // These throw 40001 if the term ended before the transaction first used it.
-  const std::shared_ptr<PrimaryState>& share_primary_state();
+  const std::shared_ptr<PrimaryState>& share_primary_state() {
+    return primary_state_ != nullptr ? primary_state_ : load_primary_state();
+  }
   PrimaryState& get_primary_state() { return *share_primary_state(); }
   WriteState& get_write_state() {
     return write_state_ != nullptr ? *write_state_ : create_write_state();
@@ -101,6 +105,7 @@ class TransactionContext {
   void discard_loads();
 
  private:
+  const std::shared_ptr<PrimaryState>& load_primary_state();
   WriteState& create_write_state();
 
   Database& database_;

@@ -6,8 +6,8 @@
 
 namespace walshift::transaction {
 
-Transaction::Transaction(Database& database, const TransactionOptions& options)
-    : context_(database, options) {}
+Transaction::Transaction(Database& database, TransactionOptions options)
+    : context_(database, std::move(options)) {}
 
 Transaction::~Transaction() = default;
 

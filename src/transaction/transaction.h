@@ -18,7 +18,7 @@ namespace walshift::transaction {
 // writes, and plans again if that changed get_catalog.
 class Transaction {
  public:
-  Transaction(Database& database, const TransactionOptions& options);
+  Transaction(Database& database, TransactionOptions options);
   Transaction(const Transaction&) = delete;
   ~Transaction();
 

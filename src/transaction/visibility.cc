@@ -115,7 +115,7 @@ void Visibility::begin_statement(bool is_query) {
   view_.write_count = write_state == nullptr ? 0 : write_state->get_write_set().get_write_count();
 }
 
-const catalog::CatalogPtr& Visibility::get_catalog() {
+const catalog::CatalogPtr& Visibility::load_catalog() {
   if (view_.snapshot == nullptr) {
     set_snapshot(database_.get_snapshot());
   }

@@ -32,7 +32,10 @@ class Visibility {
   [[nodiscard]] KeyUpdateRetention retain_key_updates(bool may_use_key_share);
   void begin_statement(bool is_query = true);
   void keep_snapshot() { keeps_snapshot_ = view_.snapshot != nullptr; }
-  const catalog::CatalogPtr& get_catalog();
+  const catalog::CatalogPtr& get_catalog() {
+    return view_.snapshot != nullptr && catalog_changes_.empty() ? committed_catalog_
+                                                                 : load_catalog();
+  }
   catalog::CatalogPtr get_newest_catalog();
 
   // Waits for the view's dependency_lsn, and advances its snapshot that far. The first read does
@@ -96,6 +99,7 @@ class Visibility {
   void end_transaction();
 
  private:
+  const catalog::CatalogPtr& load_catalog();
   void take_snapshot(bool is_query);
   bool may_lack_catalog_change();
   void check_writes_not_superseded(Lsn snapshot_lsn);

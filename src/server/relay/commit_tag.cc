@@ -31,7 +31,9 @@ CommitTag decode_commit_tag(std::string_view bytes) {
 
 // Positional, like the other entries, because each relayed commit has one.
 std::string encode_commit_tag(const CommitTag& tag) {
+  constexpr size_t kTypicalSize = 192;
   std::string bytes;
+  bytes.reserve(kTypicalSize);
   ByteWriter writer(bytes);
   writer.write_fixed(tag.session_id);
   writer.write_varint(tag.input_offset);

@@ -61,7 +61,7 @@ void ResumeReporter::report_sequence_changes() {
 }
 
 std::string ResumeReporter::issue_token() {
-  renewal_time_ = make_deadline(gateway::kTokenRenewalInterval / 2);
+  token_time_ = get_coarse_wall_time();
   return attachment_.issue_token(session_.get_status().primary_term);
 }
 
@@ -111,7 +111,7 @@ void ResumeReporter::write_point(gateway::ResumePoint& point) {
     session_.get_server().relay.get_token_authority().revoke_earlier_tokens(
         attachment_.get_identity());
   }
-  if (get_monotonic_time() >= renewal_time_) {
+  if (std::abs(get_coarse_wall_time() - token_time_) * 1us >= gateway::kTokenRenewalInterval / 2) {
     write_token();
   }
   gateway::write_resume_point(session_.get_connection().get_output(), point);
@@ -178,7 +178,8 @@ void ResumeReporter::write_statement_types(std::string_view statement_name) {
 
 void ResumeReporter::expect_commit(std::string_view command_tag, bool ends_request) {
   commit_offset_ = session_.get_connection().get_input_offset();
-  command_tag_ = command_tag;
+  command_tag_.clear();
+  command_tag_ += command_tag;
   commit_ends_request_ = ends_request;
 }
 

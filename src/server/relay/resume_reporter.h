@@ -68,7 +68,7 @@ class ResumeReporter final : public SessionRelay {
 
   Session& session_;
   TokenAuthority::Attachment& attachment_;
-  TimePoint renewal_time_;
+  WallTime token_time_ = 0;
   bool has_revoked_earlier_tokens_ = true;
   const std::shared_ptr<CommitOffsets> commit_offsets_ = std::make_shared<CommitOffsets>();
   bool has_logged_response_ = false;  // In the last commit tag.

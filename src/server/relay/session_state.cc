@@ -103,6 +103,9 @@ void export_statements(
     Session& session,
     absl::FunctionRef<void(const std::string& key, std::string value)> set_value) {
   StatementRegistry& statements = session.get_statements();
+  if (!statements.may_have_changed_names()) [[likely]] {
+    return;
+  }
   for (const std::string& name : statements.take_changed_names()) {
     set_value(kStatementKey + name, statements.export_statement(name));
   }

@@ -108,6 +108,22 @@ PreparedStatementPtr PreparedStatement::prepare_from_template(Session& session,
   return statement;
 }
 
+PreparedStatementPtr PreparedStatement::prepare_from_cache(Session& session, std::string_view text,
+                                                           std::span<const Oid> parameter_oids) {
+  sql::PlanPtr plan =
+      session.get_engine().find_cached_plan(sql::remove_semicolon(text), parameter_oids, session);
+  if (!plan || plan->get_memory_size() > runtime::MemoryPool::kMaxExemptSize) {
+    return nullptr;
+  }
+  wait_for_current_state(session);  // A description reveals the catalog.
+  if (!sql::Engine::is_plan_current(*plan, session)) {
+    return nullptr;
+  }
+  auto statement = std::make_shared<PreparedStatement>(std::move(plan));
+  statement->preparation_time_ = session.get_statement_start_time();
+  return statement;
+}
+
 // Under another catalog, the literals can have other types and values.
 void PreparedStatement::replace_template(Session& session) {
   sql::PlanPtr plan =
@@ -325,7 +341,7 @@ void write_result_description(std::string& output, const ResultColumns* columns,
     write_empty_message(output, BackendType::kNoData);
     return;
   }
-  std::vector<protocol::FieldDescription> fields;
+  absl::InlinedVector<protocol::FieldDescription, 8> fields;
   fields.reserve(columns->size());
   for (const sql::ResultColumn& column : *columns) {
     fields.push_back({.name = column.name,
@@ -422,7 +438,7 @@ void Portal::store_rows(Session& session) {
   release_statement();
 }
 
-std::optional<std::string> Portal::execute(Session& session, uint64_t max_row_count) {
+std::optional<std::string_view> Portal::execute(Session& session, uint64_t max_row_count) {
   statement_->check_transaction_state(session);
   const bool is_resumed = cursor_ != nullptr || final_tag_;
   if (is_resumed && statement_->find_result_columns() == nullptr) {
@@ -436,7 +452,7 @@ std::optional<std::string> Portal::execute(Session& session, uint64_t max_row_co
   return send_rows(session, max_row_count, is_resumed);
 }
 
-std::string Portal::execute_with_description(Session& session) {
+std::string_view Portal::execute_with_description(Session& session) {
   session.publish_query(statement_->get_public_text());
   start(session, /*is_described=*/false);
   if (statement_->find_result_columns() != nullptr) {
@@ -445,8 +461,8 @@ std::string Portal::execute_with_description(Session& session) {
   return *send_rows(session, /*max_row_count=*/0, /*is_resumed=*/false);
 }
 
-std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_count,
-                                             bool is_resumed) {
+std::optional<std::string_view> Portal::send_rows(Session& session, uint64_t max_row_count,
+                                                  bool is_resumed) {
   const ResultColumns* columns = statement_->find_result_columns();
   protocol::Connection& connection = session.get_connection();
   const RequestMemory& memory = session.get_request_memory();
@@ -465,13 +481,14 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
   if (!final_tag_) {
     final_tag_ = cursor_->get_command_tag();
   }
-  std::string tag = *final_tag_;
-  if (const size_t separator = tag.rfind(' '); is_resumed && separator != std::string::npos) {
+  std::string& tag = *final_tag_;
+  const size_t separator = tag.rfind(' ');
+  if (is_resumed && separator != std::string::npos) {
     // The tag counts only the rows of the last Execute message.
     tag.replace(separator + 1, std::string::npos, std::to_string(row_count));
   }
   // A tag ends with the number of rows that were written, copied or fetched, if there is one.
-  std::from_chars(tag.data() + (tag.rfind(' ') + 1), tag.data() + tag.size(), row_count);
+  std::from_chars(tag.data() + (separator + 1), tag.data() + tag.size(), row_count);
   record_execution(session, row_count, is_resumed);
   if (memory.has_grants() && statement_->get_plan()) [[unlikely]] {
     session.get_transaction().end_large_statement();
@@ -487,9 +504,10 @@ std::optional<std::string> Portal::send_rows(Session& session, uint64_t max_row_
 
 void Portal::record_execution(Session& session, uint64_t row_count, bool is_resumed) {
   if (const std::string_view text = statement_->get_original_text(); !text.empty()) {
+    end_time_ = get_wall_time();
     session.get_server().accounting.statements.record_execution(
         {session.get_role_oid(), statement_->get_query_id()}, text,
-        {std::max<int64_t>(get_wall_time() - session.get_statement_start_time(), 0), row_count,
+        {std::max<int64_t>(*end_time_ - session.get_statement_start_time(), 0), row_count,
          is_resumed});
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
 #include <string>
@@ -53,6 +55,12 @@ class PreparedStatement {
   // For a Parse message without parameters. Returns null if no template can stand for `text`.
   static std::shared_ptr<PreparedStatement> prepare_from_template(Session& session,
                                                                   std::string_view text);
+
+  // For a Parse message outside a failed block. Returns null unless the engine has a small plan of
+  // `text`, which it then needs neither to parse nor to classify.
+  static std::shared_ptr<PreparedStatement> prepare_from_cache(Session& session,
+                                                               std::string_view text,
+                                                               std::span<const Oid> parameter_oids);
 
   bool is_empty() const { return root_ == nullptr; }
   bool is_select() const { return is_select_; }
@@ -145,7 +153,7 @@ PreparedStatementPtr prepare_nested_query(Session& session, const NodePtr& paren
                                           const sql::LiteralSettings& literal_settings = {});
 
 // As in a Bind message: empty for text, one element for all columns, or one element per column.
-using Formats = std::vector<protocol::Format>;
+using Formats = absl::InlinedVector<protocol::Format, 8>;
 
 inline protocol::Format get_format(const Formats& formats, size_t index) {
   return formats.empty() ? protocol::Format::kText : formats[formats.size() == 1 ? 0 : index];
@@ -195,12 +203,15 @@ class Portal {
   // Returns nullopt after the last row. Requires start.
   std::optional<std::span<const types::Value>> fetch_row();
 
-  // Sends at most `max_row_count` rows, or all if it is 0. Returns the command tag, or nullopt if
-  // the portal is suspended.
-  std::optional<std::string> execute(Session& session, uint64_t max_row_count);
+  // Sends at most `max_row_count` rows, or all if it is 0. Returns the command tag, which the
+  // portal owns, or nullopt if the portal is suspended.
+  std::optional<std::string_view> execute(Session& session, uint64_t max_row_count);
 
   // For a simple query: also sends RowDescription if the statement returns rows.
-  std::string execute_with_description(Session& session);
+  std::string_view execute_with_description(Session& session);
+
+  // When the last of these two calls ended, if the statement has a text.
+  std::optional<WallTime> get_end_time() const { return end_time_; }
 
   // Returns the size of the statement and its parameters. A large portal frees them when it ends.
   size_t get_memory_size() const { return statement_->get_memory_size() + parameter_size_; }
@@ -212,7 +223,8 @@ class Portal {
   void run_step(const auto& step);
   void release_statement();
   void record_execution(Session& session, uint64_t row_count, bool is_resumed);
-  std::optional<std::string> send_rows(Session& session, uint64_t max_row_count, bool is_resumed);
+  std::optional<std::string_view> send_rows(Session& session, uint64_t max_row_count,
+                                            bool is_resumed);
 
   PreparedStatementPtr statement_;
   types::Row parameters_;
@@ -221,6 +233,7 @@ class Portal {
   CursorPtr cursor_;
   // Replaces the cursor after its last row, so that the cursor is freed while it is in the cache.
   std::optional<std::string> final_tag_;
+  std::optional<WallTime> end_time_;
   std::unique_ptr<Error> abort_error_;
   bool has_failed_ = false;
   bool is_running_ = false;

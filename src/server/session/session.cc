@@ -264,10 +264,7 @@ void Session::confirm_login() {
   }
 }
 
-void Session::begin_statement() {
-  if (is_statement_active_) {
-    return;
-  }
+void Session::activate_statement() {
   is_statement_active_ = true;
   held_object_.reset();
   status_.task->start_statement_budget();
@@ -290,8 +287,7 @@ void Session::begin_statement() {
   }
 }
 
-void Session::record_statement_duration() {
-  const WallTime now = get_wall_time();
+void Session::record_statement_duration(WallTime now) {
   const int64_t microseconds = std::max<int64_t>(now - get_statement_start_time(), 0);
   status_.statement_end_time.store(now, std::memory_order_relaxed);
   count_activity(Activity::kActiveMicroseconds, microseconds);
@@ -303,11 +299,11 @@ void Session::record_statement_duration() {
   }
 }
 
-void Session::end_statement() {
+void Session::end_statement(std::optional<WallTime> end_time) {
   is_statement_active_ = false;
   transaction_block_.publish_held_snapshot();
   if (std::exchange(has_published_query_, false)) {
-    record_statement_duration();
+    record_statement_duration(end_time ? *end_time : get_wall_time());
   }
   status_.task->set_statement_deadline(kNoDeadline);
   status_.task->set_workload_class(get_idle_class(status_));
@@ -343,7 +339,10 @@ std::vector<sql::Statement> Session::parse_statements(std::string_view text) {
 void Session::publish_query(std::string_view text) {
   has_published_query_ = !status_.is_replication;  // A stream is no slow statement.
   const LockGuard lock(status_.mutex);
-  status_.query = types::get_byte_prefix(text, kMaxPublishedQuerySize);
+  status_.query.clear();  // Faster than an assignment, which allows for overlap.
+  status_.query += text.size() <= kMaxPublishedQuerySize
+                       ? text
+                       : types::get_byte_prefix(text, kMaxPublishedQuerySize);
 }
 
 SettingValue Session::get_setting_value(Setting setting) const {
@@ -545,7 +544,7 @@ void Session::send_ready_for_query() {
   if (relay_ != nullptr) {
     relay_->write_resume_point(/*is_skipping_until_sync=*/false);
   }
-  status_.task->yield_to_batch();
+  yield_to_batch();
   connection_.flush();
   connection_.shrink_buffers();
   if (status_.can_move != can_move()) [[unlikely]] {

@@ -157,8 +157,21 @@ class Session final : public sql::SessionContext {
 
   // Starts the statement's clock and timeout, unless they are running. Throws a fatal 57P01 if the
   // node was the primary during this SQL session and no longer is, and the session cannot move.
-  void begin_statement();
-  void end_statement();
+  void begin_statement() {
+    if (!is_statement_active_) {
+      activate_statement();
+    }
+  }
+  // `end_time` is the current time, if the caller has just read it.
+  void end_statement(std::optional<WallTime> end_time = std::nullopt);
+
+  // Separates the system calls of a batch's sessions from their statements. A relayed session makes
+  // none.
+  void yield_to_batch() {
+    if (relay_ == nullptr) {
+      status_.task->yield_to_batch();
+    }
+  }
 
   // Makes the rest of the statement ignore cancel requests and statement_timeout. For an effect
   // that a rollback cannot undo, which an error must therefore not follow.
@@ -248,9 +261,10 @@ class Session final : public sql::SessionContext {
  private:
   // Returns the value of the setting "role" for `name`. Its number is the OID, or 0 for "none".
   SettingValue resolve_role(const catalog::Catalog& catalog, const std::string& name) const;
+  void activate_statement();
   void copy_statement_settings();
   void refresh_primary_term();
-  void record_statement_duration();
+  void record_statement_duration(WallTime now);
   void set_primary_term(Term term);
   void report_changed_settings();
   void flush_granted_row(sql::Cursor& cursor);

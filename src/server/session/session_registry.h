@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "common/adaptive_mutex.h"
 #include "common/identifiers.h"
 #include "common/mutex.h"
 #include "replication/lag_meter.h"
@@ -90,7 +91,7 @@ struct SessionStatus {
   std::atomic<WallTime> statement_end_time = 0;
   StreamStatus stream;
 
-  mutable Mutex mutex;
+  mutable AdaptiveMutex mutex;
   std::string application_name GUARDED_BY(mutex);
   std::string query GUARDED_BY(mutex);
   bool is_cancellation_disabled GUARDED_BY(mutex) = false;

@@ -77,7 +77,7 @@ void check_execute_depth(int depth) {
 void StatementRegistry::add_statement(std::string_view name, PreparedStatementPtr statement) {
   StatementEntry entry;
   if (!name.empty()) {
-    if (statements_.contains(make_key(name))) {
+    if (named_statements_.contains(make_key(name))) {
       throw Error(sql_state::kDuplicatePreparedStatement,
                   "prepared statement \"{}\" already exists", name);
     }
@@ -88,14 +88,20 @@ void StatementRegistry::add_statement(std::string_view name, PreparedStatementPt
   }
   set_statement(name, entry, std::move(statement));
   share_plan(*entry.statement);
-  statements_[std::string(name)] = std::move(entry);
+  set_entry(name, std::move(entry));
   record_change(name);
 }
 
 void StatementRegistry::remove_statement(std::string_view name) {
-  if (!statements_.empty() && statements_.erase(make_key(name)) != 0) {
-    get_recent_statement(name) = nullptr;
-    record_change(name);
+  if (find_entry(name) == nullptr) {
+    return;
+  }
+  get_recent_statement(name) = nullptr;
+  record_change(name);
+  if (name.empty()) {
+    unnamed_statement_.reset();
+  } else {
+    named_statements_.erase(make_key(name));
     release_spare_entries();
   }
 }
@@ -109,7 +115,10 @@ void StatementRegistry::record_change(std::string_view name) {
 std::set<std::string> StatementRegistry::take_changed_names() {
   if (!changed_names_) {
     changed_names_.emplace();
-    for (const auto& [name, entry] : statements_) {
+    if (unnamed_statement_) {
+      record_change("");
+    }
+    for (const auto& [name, entry] : named_statements_) {
       record_change(name);
     }
   }
@@ -117,11 +126,11 @@ std::set<std::string> StatementRegistry::take_changed_names() {
 }
 
 std::string StatementRegistry::export_statement(std::string_view name) const {
-  const auto found = statements_.find(make_key(name));
-  if (found == statements_.end() || found->second.save_error) {
+  const StatementEntry* found = find_entry(name);
+  if (found == nullptr || found->save_error) {
     return {};
   }
-  const StatementEntry& entry = found->second;
+  const StatementEntry& entry = *found;
   if (entry.imported_bytes) {
     return *entry.imported_bytes;
   }
@@ -164,7 +173,7 @@ void StatementRegistry::import_statement(const std::string& name, std::string_vi
     find_utility_ = find_utility;
   }
   get_recent_statement(name) = nullptr;
-  statements_[name] = std::move(entry);
+  set_entry(name, std::move(entry));
 }
 
 std::string StatementRegistry::export_types(std::string_view name) const {
@@ -228,13 +237,33 @@ void StatementRegistry::set_statement(std::string_view name, StatementEntry& ent
   entry.statement = std::move(statement);
 }
 
+auto StatementRegistry::find_entry(std::string_view name) const -> const StatementEntry* {
+  if (name.empty()) {
+    return unnamed_statement_ ? &*unnamed_statement_ : nullptr;
+  }
+  const auto entry = named_statements_.find(make_key(name));
+  return entry == named_statements_.end() ? nullptr : &entry->second;
+}
+
+StatementRegistry::StatementEntry* StatementRegistry::find_entry(std::string_view name) {
+  return const_cast<StatementEntry*>(std::as_const(*this).find_entry(name));
+}
+
+void StatementRegistry::set_entry(std::string_view name, StatementEntry&& entry) {
+  if (name.empty()) {
+    unnamed_statement_ = std::move(entry);
+  } else {
+    named_statements_[std::string(name)] = std::move(entry);
+  }
+}
+
 StatementRegistry::StatementEntry& StatementRegistry::get_entry(std::string_view name) {
-  const auto entry = statements_.find(make_key(name));
-  if (entry == statements_.end()) {
+  StatementEntry* entry = find_entry(name);
+  if (entry == nullptr) {
     throw Error(sql_state::kInvalidSqlStatementName, "prepared statement \"{}\" does not exist",
                 name);
   }
-  return entry->second;
+  return *entry;
 }
 
 PreparedStatementPtr& StatementRegistry::get_recent_statement(std::string_view name) {
@@ -248,7 +277,6 @@ PreparedStatementPtr& StatementRegistry::get_recent_statement(std::string_view n
 
 PreparedStatementPtr StatementRegistry::load_statement(std::string_view name) {
   PreparedStatementPtr& recent = get_recent_statement(name);
-  prefetch_object(recent.get());
   if (recent != nullptr && recent->get_name() == name && loaded_names_.empty()) {
     return recent;
   }
@@ -306,10 +334,9 @@ void StatementRegistry::unload_statement(StatementEntry& entry) {
 
 void StatementRegistry::unload_statements() {
   for (const std::string& name : loaded_names_) {
-    const auto entry = statements_.find(name);
-    if (entry != statements_.end() && entry->second.statement &&
-        !try_keep_loaded(*entry->second.statement)) {
-      unload_statement(entry->second);
+    StatementEntry* entry = find_entry(name);
+    if (entry != nullptr && entry->statement && !try_keep_loaded(*entry->statement)) {
+      unload_statement(*entry);
     }
   }
   loaded_names_.clear();
@@ -330,19 +357,17 @@ void StatementRegistry::release_request_memory() {
 
 void StatementRegistry::remove_named_statements() {
   recent_statements_ = {};
-  for (auto next = statements_.begin(); next != statements_.end();) {
-    if (const auto entry = next++; !entry->first.empty()) {
-      record_change(entry->first);
-      statements_.erase(entry);
-    }
+  for (const auto& [name, entry] : named_statements_) {
+    record_change(name);
   }
+  named_statements_.clear();
   release_spare_entries();
 }
 
 // The charges cover only the entries in use.
 void StatementRegistry::release_spare_entries() {
-  if (statements_.capacity() > 64 + 4 * statements_.size()) {
-    statements_.rehash(0);
+  if (named_statements_.capacity() > 64 + 4 * named_statements_.size()) {
+    named_statements_.rehash(0);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -43,6 +44,7 @@ class StatementRegistry {
 
   // Returns the statements that were added or removed since the last call, or all on the first.
   std::set<std::string> take_changed_names();
+  bool may_have_changed_names() const { return !changed_names_ || !changed_names_->empty(); }
 
   // An imported statement is prepared when it is first used. The export of an absent one is empty.
   using UtilityFinder = const Utility* (*)(const sql::Node&);
@@ -113,6 +115,9 @@ class StatementRegistry {
   };
   struct NamedPortalEntry : PortalEntry, CursorDescription {};
 
+  const StatementEntry* find_entry(std::string_view name) const;
+  StatementEntry* find_entry(std::string_view name);
+  void set_entry(std::string_view name, StatementEntry&& entry);
   StatementEntry& get_entry(std::string_view name);
   void set_statement(std::string_view name, StatementEntry& entry, PreparedStatementPtr statement);
   void share_plan(const PreparedStatement& statement);
@@ -125,8 +130,9 @@ class StatementRegistry {
   void close_named_portals(const auto& should_close);
 
   Session& session_;
-  absl::flat_hash_map<std::string, StatementEntry> statements_;
-  // Loaded statements by a hash of their name. Unlike statements_, it is prefetched with the
+  std::optional<StatementEntry> unnamed_statement_;
+  absl::flat_hash_map<std::string, StatementEntry> named_statements_;
+  // Loaded statements by a hash of their name. Unlike the map, it is prefetched with the
   // session.
   std::array<PreparedStatementPtr, 16> recent_statements_;
   std::optional<std::set<std::string>> changed_names_;

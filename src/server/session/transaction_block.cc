@@ -63,18 +63,14 @@ void TransactionBlock::check_not_failed() const {
   }
 }
 
-transaction::TransactionOptions TransactionBlock::get_options() const {
+TransactionBlock::Options TransactionBlock::get_options() const {
   if (transaction_) {
-    return transaction_->get_options();
+    const transaction::TransactionOptions& options = transaction_->get_options();
+    return {options.term, options.isolation_level, options.is_read_only, options.is_serializable};
   }
   const StatementSettings& settings = session_.get_statement_settings();
-  return {.term = session_.get_status().primary_term,
-          .isolation_level = settings.default_isolation_level,
-          .is_read_only = settings.is_read_only_by_default,
-          .is_waiting_for_lock = &session_.get_status().is_waiting_for_lock,
-          .lock_owner = advisory_locks_.get_owner(),
-          .index_evaluator = index_evaluator_.get(),
-          .origin = origin_};
+  return {session_.get_status().primary_term, settings.default_isolation_level,
+          settings.is_read_only_by_default, /*is_serializable=*/false};
 }
 
 void TransactionBlock::publish_held_snapshot() {
@@ -92,16 +88,23 @@ void TransactionBlock::set_origin(std::shared_ptr<const transaction::Origin> ori
   origin_ = std::move(origin);
 }
 
-transaction::Transaction& TransactionBlock::get_transaction() {
-  if (!transaction_) {
-    advisory_locks_.get_owner()->process_id.store(session_.get_process_id(),
-                                                  std::memory_order_relaxed);
-    transaction_.emplace(session_.get_node().get_database(), get_options());
-    state_ = State::kImplicit;
-    apply_lock_timeout();
-    session_.get_status().transaction_start_time.store(session_.get_statement_start_time(),
-                                                       std::memory_order_relaxed);
-  }
+transaction::Transaction& TransactionBlock::begin_implicit_transaction() {
+  SessionStatus& status = session_.get_status();
+  advisory_locks_.get_owner()->process_id.store(status.process_id, std::memory_order_relaxed);
+  const Options options = get_options();
+  transaction_.emplace(
+      session_.get_node().get_database(),
+      transaction::TransactionOptions{.term = options.term,
+                                      .isolation_level = options.isolation_level,
+                                      .is_read_only = options.is_read_only,
+                                      .is_waiting_for_lock = &status.is_waiting_for_lock,
+                                      .lock_owner = advisory_locks_.get_owner(),
+                                      .index_evaluator = index_evaluator_.get(),
+                                      .origin = origin_});
+  state_ = State::kImplicit;
+  apply_lock_timeout();
+  status.transaction_start_time.store(session_.get_statement_start_time(),
+                                      std::memory_order_relaxed);
   return *transaction_;
 }
 
@@ -149,7 +152,7 @@ std::string_view TransactionBlock::get_isolation_level() const {
 }
 
 bool TransactionBlock::is_read_only() const {
-  const transaction::TransactionOptions options = get_options();
+  const Options options = get_options();
   return options.is_read_only || options.term == 0;
 }
 

@@ -55,7 +55,9 @@ class TransactionBlock {
   void check_not_failed() const;
 
   // Starts an implicit transaction if there is none.
-  transaction::Transaction& get_transaction();
+  transaction::Transaction& get_transaction() {
+    return transaction_ ? *transaction_ : begin_implicit_transaction();
+  }
 
   // `level` is a value of the setting transaction_isolation.
   void set_isolation_level(std::string_view level);
@@ -113,7 +115,16 @@ class TransactionBlock {
     size_t listen_command_count;
   };
 
-  transaction::TransactionOptions get_options() const;
+  // The part of TransactionOptions that is cheap to copy.
+  struct Options {
+    Term term;
+    transaction::IsolationLevel isolation_level;
+    bool is_read_only;
+    bool is_serializable;
+  };
+
+  Options get_options() const;
+  transaction::Transaction& begin_implicit_transaction();
   size_t find_savepoint_index(std::string_view name) const;
   void release_savepoints_from(size_t index);
   void wait_for_error_dependencies(const Error& error);

@@ -89,11 +89,11 @@ bool validate_plan(const StatementPlan& plan, SessionContext& session) {
   if (!plan.is_current(session)) {
     return false;
   }
-  if (transaction::Transaction& transaction = session.get_transaction();
-      is_permitted(plan, transaction)) {
+  transaction::Transaction& transaction = session.get_transaction();
+  if (is_permitted(plan, transaction)) {
     plan.lock_tables(transaction);
   }
-  return plan.is_current(session);
+  return plan.has_current_catalog(transaction);
 }
 
 // Returns false if the rows have advanced past a change that the statement's catalog lacks.
@@ -210,14 +210,19 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
   return plan;
 }
 
-PlanPtr Engine::find_current_plan(std::string_view text, std::span<const Oid> parameter_oids,
-                                  SessionContext& session) const {
+PlanPtr Engine::find_cached_plan(std::string_view text, std::span<const Oid> parameter_oids,
+                                 const SessionContext& session) const {
   PlanCache::Entry plan = plan_cache_->find_plan(text, parameter_oids, session.get_search_path());
   const types::FormatOptions& options = session.get_format_options();
-  return plan && plan->is_valid_in(options.time_zone, options.datetime_style) &&
-                 plan->is_current(session)
-             ? std::move(plan)
-             : nullptr;
+  return plan && plan->is_valid_in(options.time_zone, options.datetime_style) ? std::move(plan)
+                                                                              : nullptr;
+}
+
+PlanPtr Engine::find_current_plan(std::string_view text, std::span<const Oid> parameter_oids,
+                                  SessionContext& session) const {
+  PlanPtr plan = find_cached_plan(text, parameter_oids, session);
+  return plan && static_cast<const StatementPlan&>(*plan).is_current(session) ? std::move(plan)
+                                                                              : nullptr;
 }
 
 std::shared_ptr<const Statement> Engine::find_cached_statement(std::string_view text) const {
@@ -230,8 +235,7 @@ std::vector<Statement> Engine::parse_statements(std::string_view text,
   if (std::vector<Statement> statements = find_transaction_command(text); !statements.empty()) {
     return statements;
   }
-  const std::string_view cache_key = text.substr(0, text.size() - (text.ends_with(';') ? 1 : 0));
-  if (const auto statement = find_cached_statement(cache_key)) {
+  if (const auto statement = find_cached_statement(remove_semicolon(text))) {
     return std::vector(1, *statement);
   }
   if (reserve_memory) {

@@ -78,6 +78,11 @@ class Plan {
 };
 using PlanPtr = std::shared_ptr<const Plan>;
 
+// Returns the text under which the plan of a client's single statement is cached.
+inline std::string_view remove_semicolon(std::string_view text) {
+  return text.substr(0, text.size() - (text.ends_with(';') ? 1 : 0));
+}
+
 struct ParameterizedPlan {
   PlanPtr plan;
   std::vector<types::Value> parameters;
@@ -101,6 +106,11 @@ class Engine {
   // 0A000 for any other kind of statement.
   PlanPtr prepare(const Statement& statement, std::span<const Oid> parameter_oids,
                   SessionContext& session, const LiteralSettings& literal_settings = {});
+
+  // Returns the cached plan of `text`, which may be for another catalog, or null. Needs no
+  // transaction.
+  PlanPtr find_cached_plan(std::string_view text, std::span<const Oid> parameter_oids,
+                           const SessionContext& session) const;
 
   // Returns the cached plan of `text` if it is current, without locking its tables. Otherwise null.
   PlanPtr find_current_plan(std::string_view text, std::span<const Oid> parameter_oids,

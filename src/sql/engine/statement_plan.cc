@@ -2,6 +2,8 @@
 
 #include <absl/algorithm/container.h>
 
+#include <array>
+#include <charconv>
 #include <deque>
 
 #include "runtime/interruptible_job.h"
@@ -30,7 +32,10 @@ constexpr size_t kMaxVariantCount = 12;
 constexpr size_t kTypicalVariantCount = 3;
 
 std::string format_command_tag(std::string_view prefix, uint64_t row_count) {
-  return std::string(prefix) + ' ' + std::to_string(row_count);
+  std::array<char, 32> tag;
+  char* end = std::ranges::copy(prefix, tag.data()).out;
+  *end++ = ' ';
+  return {tag.data(), std::to_chars(end, tag.data() + tag.size(), row_count).ptr};
 }
 
 class QueryCursor final : public Cursor, public TableReader {
@@ -304,7 +309,7 @@ void StatementPlan::check_replica_identity(const catalog::Catalog& catalog) cons
 }
 
 bool StatementPlan::is_current(SessionContext& session) const {
-  return session.get_transaction().get_catalog()->get_instance_id() == catalog_instance_id_ &&
+  return has_current_catalog(session.get_transaction()) &&
          session.get_search_path() == search_path_ &&
          std::ranges::all_of(bound_.secured_references, [&](const SecuredReference& reference) {
            return reference.is_hidden == hides_rows(session, reference);
@@ -476,13 +481,16 @@ std::unique_ptr<Cursor> StatementPlan::execute_all_bodies(const PhysicalPlan& pl
   return make_result(row_count, std::move(rows));
 }
 
-std::unique_ptr<Cursor> StatementPlan::make_result(uint64_t row_count, SpillQueue rows) const {
+std::unique_ptr<Cursor> StatementPlan::make_result(uint64_t row_count, SpillQueue&& rows) const {
+  using namespace std::string_view_literals;
   const bool is_insert = std::holds_alternative<Insert>(bound_.body);
-  return std::make_unique<StoredCursor>(format_command_tag(is_insert            ? "INSERT 0"
-                                                           : target_ != nullptr ? get_command_name()
-                                                                                : "SELECT",
-                                                           row_count),
-                                        std::move(rows));
+  const std::string_view command = is_insert            ? "INSERT 0"sv
+                                   : target_ != nullptr ? get_command_name()
+                                                        : "SELECT"sv;
+  if (!rows.has_rows()) {
+    return std::make_unique<MaterializedCursor>(format_command_tag(command, row_count));
+  }
+  return std::make_unique<StoredCursor>(format_command_tag(command, row_count), std::move(rows));
 }
 
 uint64_t StatementPlan::insert_rows(const Engine::ParameterReader& read_parameters,

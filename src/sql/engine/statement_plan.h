@@ -40,6 +40,9 @@ class StatementPlan final : public Plan {
   const std::vector<std::string>& get_search_path() const { return search_path_; }
   // True if the plan was made for the session's current catalog and search path.
   bool is_current(SessionContext& session) const;
+  bool has_current_catalog(transaction::Transaction& transaction) const {
+    return transaction.get_catalog()->get_instance_id() == catalog_instance_id_;
+  }
 
   bool needs_literals() const { return bound_.needs_literals; }
   LiteralSettings get_literal_settings() const override {
@@ -100,7 +103,7 @@ class StatementPlan final : public Plan {
                                        transaction::KeyUpdateRetention retention = nullptr) const;
   std::unique_ptr<Cursor> modify_table(const Operator& root, Execution& execution) const;
   std::unique_ptr<Cursor> execute_all_bodies(const PhysicalPlan& plan, Execution& execution) const;
-  std::unique_ptr<Cursor> make_result(uint64_t row_count, SpillQueue rows) const;
+  std::unique_ptr<Cursor> make_result(uint64_t row_count, SpillQueue&& rows) const;
   std::unique_ptr<Cursor> explain_body(const PlanPtr& self, const PlanVariants::Variant& variant,
                                        types::Row parameters, SessionContext& session) const;
 

@@ -355,8 +355,8 @@ void TableWriter::compute_generated_values() {
 
 // Also stores new_values_ in the frame if an expression reads it there.
 void TableWriter::check_constraints() {
-  for (const catalog::Column& column : table_.columns) {
-    if (column.is_not_null && !column.is_dropped && new_values_[column.number - 1].is_null()) {
+  for (size_t index = 0; const catalog::Column& column : table_.columns) {
+    if (new_values_[index++].is_null() && column.is_not_null && !column.is_dropped) {
       throw describe_violation(
           Error(sql_state::kNotNullViolation,
                 R"(null value in column "{}" of relation "{}" violates not-null constraint)",

@@ -40,7 +40,7 @@ class TableWriter {
   std::unique_ptr<TableTriggers>& get_triggers() { return triggers_; }
 
   uint64_t get_row_count() const { return row_count_; }
-  SpillQueue take_returned_rows() { return std::move(returned_rows_); }
+  SpillQueue&& take_returned_rows() { return std::move(returned_rows_); }
 
  private:
   void execute_update(const Update& update, const Operator& source,

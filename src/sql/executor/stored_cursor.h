@@ -11,7 +11,7 @@ class SessionContext;
 // transaction, and unlike a MaterializedCursor, it can exceed memory.
 class StoredCursor final : public Cursor {
  public:
-  StoredCursor(std::string command_tag, SpillQueue rows)
+  StoredCursor(std::string command_tag, SpillQueue&& rows)
       : command_tag_(std::move(command_tag)), rows_(std::move(rows)) {}
   // Stores the remaining rows of `source`, after its current one if `includes_current_row`.
   StoredCursor(Cursor& source, bool includes_current_row, SessionContext& session);

@@ -30,7 +30,8 @@ void store_row(const TableScan& scan, TableRow& row, ScanCounter& counter, Execu
 bool load_row(const TableScan& scan, TableRow& row, ScanCounter& counter, Execution& execution) {
   runtime::yield_if_due();
   counter.count_scan();
-  if (!execution.get_transaction().get_reader().read_row(*scan.item->table, row.key, row.values)) {
+  if (!execution.get_transaction().get_reader().read_row(*scan.item->table, row.key, row.values,
+                                                         scan.unused_columns)) {
     return false;
   }
   store_row(scan, row, counter, execution);

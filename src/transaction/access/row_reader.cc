@@ -233,10 +233,11 @@ std::unique_ptr<Scan> create_scan(const ReadSource& source, const catalog::Table
 
 }  // namespace
 
-bool RowReader::read_row(const catalog::Table& table, std::string_view key, RowValues& values) {
+bool RowReader::read_row(const catalog::Table& table, std::string_view key, RowValues& values,
+                         types::ColumnMask unused_columns) {
   const StatementView& view = visibility_.prepare_read();
-  return ReadSource{context_.get_database(), view, context_.find_write_state()}.read_row(table, key,
-                                                                                         values);
+  return ReadSource{context_.get_database(), view, context_.find_write_state()}.read_row(
+      table, key, values, unused_columns);
 }
 
 std::unique_ptr<Scan> RowReader::open_scan(const catalog::Table& table, const ScanRange& range) {

@@ -12,7 +12,8 @@ class RowReader {
       : context_(context), visibility_(visibility) {}
 
   // Reads of the statement's view. `key` is from make_row_key.
-  bool read_row(const catalog::Table& table, std::string_view key, RowValues& values);
+  bool read_row(const catalog::Table& table, std::string_view key, RowValues& values,
+                types::ColumnMask unused_columns = 0);
   std::unique_ptr<Scan> open_scan(const catalog::Table& table, const ScanRange& range = {});
 
   // These read the newest visible rows and all own writes, under a lock that excludes writers.
