@@ -45,4 +45,9 @@ WORKLOADS = {
         "simple", session_count=64, read_only_scripts=("show_order", "count_low_stock")),
     "forum": Workload(SQL_DIRECTORY / "forum", {"post": 40, "read_topic": 40, "visit": 20},
                       "extended", session_count=256, read_only_scripts=("read_topic",)),
+    "hotel": Workload(SQL_DIRECTORY / "hotel", {"book": 30, "search": 40, "show_guest": 30},
+                      "extended", session_count=256, read_only_scripts=("search", "show_guest")),
 }
+# Its reads write only sometimes, so bench.schemas could not check its streams.
+CHAT = Workload(SQL_DIRECTORY / "chat", {"send": 30, "read_channel": 45, "show_inbox": 25},
+                "prepared", session_count=256)

@@ -10,7 +10,7 @@ import os
 import re
 import subprocess
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
@@ -46,15 +46,19 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
     add_count_option(parser, "--sessions", None, "replaces each workload's session count")
     add_count_option(parser, "--pooled-sessions", 64, "PostgreSQL's second session count")
+    add_traffic_options(parser)
+    add_count_option(parser, "--consumers", 0, "pgoutput consumers on the primary", minimum=0)
+    return parser.parse_args()
+
+
+def add_traffic_options(parser: argparse.ArgumentParser) -> None:
     add_count_option(parser, "--client-threads", PGBENCH_THREAD_COUNT, "threads of pgbench")
     parser.add_argument("--client-directory", type=Path, metavar="DIRECTORY",
                         help="for logs and streams, which can slow the servers' disk")
-    add_count_option(parser, "--consumers", 0, "pgoutput consumers on the primary", minimum=0)
-    add_count_option(parser, "--scale", 10, "a unit is 50,000 accounts, 4 warehouses or "
-                     "10,000 members")
+    add_count_option(parser, "--scale", 10, "a unit is 50,000 accounts, 4 warehouses, "
+                     "10,000 members or guests, or 2,000 channels")
     add_count_option(parser, "--seconds", 15, "measured duration of each run")
     add_count_option(parser, "--warmup-seconds", 2, "time before the measurement", minimum=0)
-    return parser.parse_args()
 
 
 def sample_cpu(cluster: BaseCluster, primary: Server) -> CpuSample:
@@ -110,8 +114,8 @@ def check_streams(primary: Server, consumers: list[Consumer], expected_count: in
                             f"expected {expected_count}")
 
 
-def measure_workload(cluster: BaseCluster, workload: Workload, session_count: int,
-                     options: argparse.Namespace) -> Figures:
+def load_tables(cluster: BaseCluster, workload: Workload, options: argparse.Namespace) -> float:
+    """Returns the seconds that schema.sql took."""
     primary = cluster.get_primary()
     load_start_time = time.monotonic()
     run_psql(primary, f"--set=scale={options.scale}", "-f", workload.directory / "schema.sql")
@@ -124,6 +128,13 @@ def measure_workload(cluster: BaseCluster, workload: Workload, session_count: in
             primary.execute(f"VACUUM ANALYZE {table}")
     cluster.wait_for_replay()
     os.sync()
+    return load_seconds
+
+
+def measure_workload(cluster: BaseCluster, workload: Workload, session_count: int,
+                     commit_counts: Counter[str], options: argparse.Namespace) -> Figures:
+    """Adds to `commit_counts`, which has each script's commits since load_tables."""
+    primary = cluster.get_primary()
     with (create_directory("schemas-", options.client_directory) as directory,
           contextlib.ExitStack() as stack):
         consumers = [Consumer(primary, f"consumer_{index}", "pgoutput", directory)
@@ -135,9 +146,10 @@ def measure_workload(cluster: BaseCluster, workload: Workload, session_count: in
         latencies, scripts, seconds, microseconds = np.concatenate([
             np.loadtxt(path, np.int64, usecols=(2, 3, 4, 5), ndmin=2)
             for path in directory.glob("log.*")]).T
-        commit_counts = {name: int((scripts == index).sum())
-                         for index, name in enumerate(workload.weights)}
-        read_only_count = sum(commit_counts[name] for name in workload.read_only_scripts)
+        new_counts = {name: int((scripts == index).sum())
+                      for index, name in enumerate(workload.weights)}
+        commit_counts.update(new_counts)
+        read_only_count = sum(new_counts[name] for name in workload.read_only_scripts)
         check_streams(primary, consumers, len(scripts) - read_only_count)
         check_tables(primary, workload, commit_counts)
     end_times = seconds + microseconds / 1e6
@@ -147,7 +159,7 @@ def measure_workload(cluster: BaseCluster, workload: Workload, session_count: in
     return {RATE: count / (last.wall_time - first.wall_time),
             "primary CPU, µs": 1e6 * (last.primary_seconds - first.primary_seconds) / count,
             "all nodes' CPU, µs": 1e6 * (last.total_seconds - first.total_seconds) / count,
-            "p99, ms": compute_percentile(latencies, 99) / 1000, "load, s": load_seconds}
+            "p99, ms": compute_percentile(latencies, 99) / 1000}
 
 
 def main() -> None:
@@ -161,7 +173,9 @@ def main() -> None:
             with (start_walshift(options.binary, {"memory_budget": f"{options.memory_mb}MB"})
                   if server_name == "Walshift" else start_peer(options, count, {
                       "wal_level": "logical" if options.consumers else "replica"})) as cluster:
-                results.append(measure_workload(cluster, WORKLOADS[name], count, options))
+                load_seconds = load_tables(cluster, WORKLOADS[name], options)
+                results.append(measure_workload(cluster, WORKLOADS[name], count, Counter(), options)
+                               | {"load, s": load_seconds})
             print_progress(f"{name}, {server_name}, {count} sessions: "
                            + format_figures(results[-1]))
         for label, value in max(results, key=lambda figures: figures[RATE]).items():

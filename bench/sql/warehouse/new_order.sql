@@ -18,7 +18,7 @@ SELECT price, name, (price * 100)::integer AS cents FROM items WHERE item_id = :
 SELECT quantity AS old_quantity, location FROM stock WHERE warehouse_id = :w AND item_id = :item_id FOR UPDATE \gset
 \set new_quantity :old_quantity - :quantity + case when :old_quantity < 20 then 91 else 0 end
 UPDATE stock SET quantity = :new_quantity, sold_quantity = sold_quantity + :quantity WHERE warehouse_id = :w AND item_id = :item_id;
-INSERT INTO order_lines VALUES (:w, :d, :order_id, :line_number, :item_id, :quantity, :quantity * :price, NULL, 'pallet, keep upright');
+INSERT INTO order_lines VALUES (:w, :d, :order_id, :line_number, :item_id, :quantity, :quantity::integer * :price::numeric, NULL, 'pallet, keep upright');
 \endif
 -- end
 COMMIT;
