@@ -6,12 +6,12 @@ node's CPU time and the latency of the orders. It then counts the index's entrie
 
 import argparse
 import contextlib
-import signal
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from bench.order_latency import report_order_latency
 from harness.checker import Violation
 from harness.clock import read_clock
 from harness.cluster import start_walshift
@@ -19,15 +19,13 @@ from harness.postgres import start_postgres
 from harness.program import add_count_option, create_parser, print_progress, run_program
 from harness.server import BaseCluster, parse_lsn
 from harness.system import create_directory
-from harness.workload import (MIX_WEIGHTS, UNLIMITED_SECONDS, PgbenchRun, compute_latency_ms,
-                              extend_parcels, load_schema, set_reservable)
+from harness.workload import extend_parcels, load_schema, set_reservable
 
 # The kind of index and its key. The orders insert no parcels, but most of them change updated_at.
 CASES = {"depot": ("INDEX", "depot_id"), "unique": ("UNIQUE INDEX", "substr(label, 1, 20)"),
          "changing": ("INDEX", "updated_at")}
 POSTGRES_SETTINGS = {"shared_buffers": "4GB", "maintenance_work_mem": "1GB", "max_wal_size": "16GB",
                      "max_parallel_maintenance_workers": 7, "max_connections": 300}
-SESSION_COUNT = 200
 
 
 def read_cpu_seconds(cluster: BaseCluster) -> list[float]:
@@ -36,8 +34,7 @@ def read_cpu_seconds(cluster: BaseCluster) -> list[float]:
             / 100 for pid in cluster.get_pids()]
 
 
-def measure_build(cluster: BaseCluster, statement: str, row_count: int) -> tuple[float, float]:
-    """Returns the start and end time."""
+def measure_build(cluster: BaseCluster, statement: str, row_count: int) -> None:
     primary = cluster.get_primary()
     phases: Counter[str] = Counter()
     start_lsn = parse_lsn(primary.fetch_value("SELECT pg_current_wal_lsn()::text"))
@@ -59,7 +56,6 @@ def measure_build(cluster: BaseCluster, statement: str, row_count: int) -> tuple
         + ", ".join(f"{after - before:.1f}"
                     for before, after in zip(initial_seconds, read_cpu_seconds(cluster)))
         + "".join(f"\n  {seconds:.2f} s {phase}" for phase, seconds in phases.items()))
-    return start_time, end_time
 
 
 def measure_case(cluster: BaseCluster, case: str, options: argparse.Namespace,
@@ -68,25 +64,9 @@ def measure_case(cluster: BaseCluster, case: str, options: argparse.Namespace,
     kind, key = CASES[case]
     statement = (f"CREATE {kind} {'' if options.blocking else 'CONCURRENTLY '}"
                  f"built ON parcels (({key}))")
-    if not options.rate:
+    with report_order_latency(primary, output_directory, options.parcels, options.rate):
         measure_build(cluster, statement, options.parcels)
-    else:
-        orders = PgbenchRun(primary, output_directory, options.parcels, SESSION_COUNT,
-                            UNLIMITED_SECONDS, options.rate, MIX_WEIGHTS)
-        try:
-            orders.wait_for_commits()
-            time.sleep(4)
-            start_time, end_time = measure_build(cluster, statement, options.parcels)
-        finally:
-            orders.process.send_signal(signal.SIGALRM)  # Ends pgbench as its --time does.
-        entries = orders.wait_for_exit()
-        for name, begin, end in ("before", start_time - 2, start_time), ("during", start_time,
-                                                                         end_time):
-            selected = entries[(begin <= entries["end_time"]) & (entries["end_time"] <= end)]
-            print_progress(f"  {len(selected) / (end - begin):.0f} orders/s {name}: " + ", ".join(
-                f"p{percent} {compute_latency_ms(selected, percent):.1f} ms"
-                for percent in (50, 99, 100)))
-        cluster.wait_for_replay(cluster.nodes, 600)
+    cluster.wait_for_replay(cluster.nodes, 600)
     for node in cluster.nodes:
         count = node.fetch_value(f"SELECT count(*) FROM (SELECT {key} FROM parcels ORDER BY 1"
                                  f" LIMIT {options.checked_rows}) AS entries")

@@ -518,6 +518,7 @@ class Decoder::Implementation {
       case EntryType::kPutValue:
       case EntryType::kRetireValue:
       case EntryType::kNotification:
+      case EntryType::kInsertBlock:  // ChunkReader expands it.
         return;
       case EntryType::kOrigin:
         state_.origin = transaction::decode_origin(entry.value);

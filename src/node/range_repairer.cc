@@ -43,7 +43,18 @@ void send_key_range(replication::Channel& channel, Node& node) {
     throw Error(sql_state::kProtocolViolation, "the requested key range has system keys");
   }
   database.get_applied_watermark().wait_for(min_lsn, make_deadline(kReplayTimeout));
-  const transaction::SnapshotPtr snapshot = database.get_snapshot();
+  // The keys of an open transaction's sorted blocks are no state of the log.
+  const auto has_open_blocks = [](const transaction::Snapshot& snapshot) {
+    return !std::ranges::all_of(snapshot.hidden_versions, &transaction::HiddenVersion::is_aborted);
+  };
+  transaction::SnapshotPtr snapshot = database.get_snapshot();
+  for (const TimePoint deadline = make_deadline(kReplayTimeout); has_open_blocks(*snapshot);
+       snapshot = database.get_snapshot()) {
+    if (!database.get_applied_watermark().wait_for(snapshot->lsn + 1, deadline) ||
+        get_monotonic_time() >= deadline) {
+      throw Error(sql_state::kCannotConnectNow, "cannot send rows while a bulk insert commits");
+    }
+  }
   if (snapshot->lsn < min_lsn) {
     throw Error(sql_state::kCannotConnectNow, "cannot send rows as of {}: replay is at {}",
                 format_lsn(min_lsn), format_lsn(snapshot->lsn));

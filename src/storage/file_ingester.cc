@@ -43,9 +43,10 @@ FileIngester::FileIngester(rocksdb::DB& database, const StoreOptions& options,
       directory_(options.directory / "ingest"),
       wait_for_wal_(options.wait_for_wal),
       is_included_(std::move(is_included)),
-      file_size_(std::clamp(get_store_memory_limit() / 128, kMinFileSize, size_t{16} << 20) /
+      file_size_(std::clamp(get_store_memory_limit() / 128, kMinFileSize, size_t{32} << 20) /
                  options.scale_divisor),
-      max_job_count_(std::clamp<size_t>(get_core_count() / 4, 2, 6)) {
+      max_job_count_(std::clamp<size_t>(get_core_count() / 4, 2, 6)),
+      min_shared_file_size_(kMinFileSize / 2 / options.scale_divisor) {
   std::filesystem::remove_all(directory_);
 }
 
@@ -57,18 +58,21 @@ FileIngester::~FileIngester() {
   wait_for_jobs(lock, [](const Job&) { return true; }, runtime::Interrupts::kNone);
 }
 
-void FileIngester::add_block(const std::string& prefix, Lsn lsn, std::string_view block) {
+void FileIngester::add_block(const std::string& prefix, Lsn lsn, std::string_view block,
+                             Target target) {
   wait_for_job_count(max_job_count_ + 2, runtime::Interrupts::kFatalOnly);
   remove_finished_jobs();
   const LockGuard lock(mutex_);
   Blocks& file = open_files_[prefix];
+  file.target = target;
   file.blocks.emplace_back(lsn, block);
   file.memory.force_add_bytes(block.size());
   open_size_ += block.size();
   // The files of a load grow with it, so that a short one does not end with one long job.
   const size_t size = file.memory.get_size();
+  const uint64_t min_size = (target == Target::kSharedKeys ? 4 : 1) * kMinFileSize;
   if (const uint64_t previous_size = file.previous_size;
-      size >= std::min<uint64_t>(file_size_, std::max(kMinFileSize, previous_size / 4))) {
+      size >= std::min<uint64_t>(file_size_, std::max(min_size, previous_size / 4))) {
     submit_file(open_files_.find(prefix), 1);
     open_files_[prefix].previous_size = previous_size + size;
   } else if (open_size_ >= 2 * file_size_) {
@@ -149,15 +153,15 @@ void FileIngester::remove_finished_jobs() {
 
 // Divides the blocks among at most `part_count` files.
 void FileIngester::submit_file(OpenFiles::iterator file, size_t part_count) {
-  constexpr size_t kMinPartBlockCount = 16;
-  auto& [blocks, memory, previous_size] = file->second;
+  auto& [blocks, memory, previous_size, target] = file->second;
   open_size_ -= memory.get_size();
-  const size_t block_count =
-      std::max(kMinPartBlockCount, (blocks.size() + part_count - 1) / part_count);
+  part_count = std::clamp<size_t>(memory.get_size() / kMinFileSize, 1, part_count);
+  const size_t block_count = (blocks.size() + part_count - 1) / part_count;
   for (size_t first_index = 0; first_index < blocks.size(); first_index += block_count) {
     Job& job = jobs_.emplace_back();
     job.prefix = file->first;
     job.number = ++last_job_number_;
+    job.input.target = target;
     for (auto& block : std::span(blocks).subspan(
              first_index, std::min(block_count, blocks.size() - first_index))) {
       job.input.memory.force_add_bytes(block.second.size());
@@ -194,10 +198,17 @@ void FileIngester::run_job(Job& job) {
 // Returns false if the disk is full.
 bool FileIngester::try_load_file(const Job& job, const Path& path) {
   try {
-    if (write_file(job, path)) {
+    if (job.input.target == Target::kSharedKeys) {
+      load_shared_keys(job, path);
+    } else if (write_file(job, path)) {
       runtime::pause_at_injection_point("store_before_ingestion");
       wait_for_wal_();
-      can_ingest_files() ? ingest_file(path) : write_entries(job);
+      if (can_ingest_files()) {
+        ingest_file(path);
+      } else {
+        write_entries(job);
+        flush_memtables(job);
+      }
     }
     return true;
   } catch (const Error& error) {
@@ -205,6 +216,37 @@ bool FileIngester::try_load_file(const Job& job, const Path& path) {
       throw;
     }
     return false;
+  }
+}
+
+// A file is durable at once, so it must not precede the flush of the state that hides its entries.
+// The memtable keeps that order by itself.
+void FileIngester::load_shared_keys(const Job& job, const Path& path) {
+  constexpr Duration kFlushTimeout = 2s;
+  const Lsn lsn = job.input.blocks.front().first;
+  if (job.input.memory.get_size() < min_shared_file_size_ || !can_ingest_files()) {
+    runtime::pause_at_injection_point("store_before_ingestion");
+    return write_entries(job);
+  }
+  if (flush_request_lsn_ < lsn && read_flushed_lsn(database_) < lsn &&
+      flush_request_lsn_.exchange(lsn) < lsn) {
+    rocksdb::FlushOptions options;
+    options.wait = false;
+    check_status(database_.Flush(options), "load");
+  }
+  if (!write_file(job, path)) {
+    return;
+  }
+  runtime::pause_at_injection_point("store_before_ingestion");
+  wait_for_wal_();
+  for (const TimePoint deadline = make_deadline(kFlushTimeout); read_flushed_lsn(database_) < lsn;
+       runtime::sleep_for(5ms, runtime::Interrupts::kNone)) {
+    if (job.is_cancelled || get_monotonic_time() >= deadline) {
+      return write_entries(job);
+    }
+  }
+  if (!can_ingest_files() || !try_ingest_shared_file(path)) {
+    write_entries(job);
   }
 }
 
@@ -245,7 +287,10 @@ void FileIngester::write_entries(const Job& job) {
     }
   });
   write_batch();
-  // In that state, Flush makes the memtable immutable, but does not wait for its file.
+}
+
+// After a failed write, Flush makes the memtable immutable, but does not wait for its file.
+void FileIngester::flush_memtables(const Job& job) {
   check_status(database_.Flush({}), "load");
   for (uint64_t count = 1; count > 0 && !job.is_cancelled;) {
     runtime::sleep_for(10ms, runtime::Interrupts::kNone);
@@ -256,7 +301,14 @@ void FileIngester::write_entries(const Job& job) {
 // Returns false if there is nothing to ingest.
 bool FileIngester::write_file(const Job& job, const Path& path) const {
   rocksdb::Options options = database_.GetOptions();
-  options.compression_per_level.clear();  // Otherwise the file gets that of the coldest level.
+  // The file gets the compression of the coldest level. Appended rows are never compacted, so they
+  // keep it once the store is large enough to have that level.
+  uint64_t store_size = 0;
+  if (job.input.target != Target::kSharedKeys ||
+      !database_.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &store_size) ||
+      store_size < 10 * options.max_bytes_for_level_base) {
+    options.compression_per_level.clear();
+  }
   rocksdb::SstFileWriter writer(rocksdb::EnvOptions(options), options, /*column_family=*/nullptr,
                                 /*invalidate_page_cache=*/false);
   throw_on_failure(options.env->CreateDirIfMissing(directory_), "load");
@@ -292,6 +344,21 @@ void FileIngester::ingest_file(const Path& path) {
     has_failed_ingestion_ = true;
   }
   check_status(status, "load");
+}
+
+// Returns false if a memtable has a key in the file's range, whose flush would stop all writes.
+bool FileIngester::try_ingest_shared_file(const Path& path) {
+  rocksdb::IngestExternalFileOptions options;
+  options.move_files = true;
+  options.write_global_seqno = false;
+  options.allow_blocking_flush = false;
+  const SequenceLock lock(*this);
+  const rocksdb::Status status = database_.IngestExternalFile({path}, options);
+  if (!status.ok() && !status.IsInvalidArgument()) {
+    has_failed_ingestion_ = true;
+    check_status(status, "load");
+  }
+  return status.ok();
 }
 
 }  // namespace walshift::storage

@@ -15,16 +15,24 @@
 namespace walshift::storage {
 
 // Writes sorted entries to table files on the I/O pool, and adds those to the store, which skips
-// the memtable and the compactions (journal/index-builds.md). A load is the entries of one key
-// prefix, which no batch may write meanwhile.
+// the memtable and the compactions (journal/index-builds.md). A load is named by a prefix, which
+// starts with that of its table. No batch may write its keys meanwhile.
 //
-// Entries appear in no particular order, also in older snapshots. A crash loses any of those since
+// Entries appear in no particular order, and the caches learn of them only from
+// Batch::report_loaded_range. A crash loses any of those since
 // the last flush_files, and adding them again is harmless. Thread-safe, with one writer. After a
 // file has failed, all methods but cancel_loads throw its error.
 class FileIngester {
  public:
   // Returns true if the store already has the state of a key after the given LSN.
   using EntryFilter = std::function<bool(std::string_view, Lsn)>;
+
+  enum class Target {
+    kUnusedTable,  // The entries also appear in older snapshots.
+    // Others read and write the table. The store must already have the LSN of the blocks, and no
+    // snapshot or recovered state that precedes that LSN has their entries.
+    kSharedKeys,
+  };
 
   // While one exists, nobody else changes RocksDB's sequence number. Unlike with a mutex, its
   // holder may wait.
@@ -43,9 +51,10 @@ class FileIngester {
   FileIngester(rocksdb::DB& database, const StoreOptions& options, EntryFilter is_included);
   ~FileIngester();
 
-  // For the writer. The keys of the sorted `block` start with `prefix`, and follow those of the
-  // load's earlier blocks. Waits while far too many files are unwritten.
-  void add_block(const std::string& prefix, Lsn lsn, std::string_view block);
+  // For the writer. The keys of the sorted `block` follow those of the
+  // load's blocks since the last submit_load. Waits while far too many files are unwritten.
+  void add_block(const std::string& prefix, Lsn lsn, std::string_view block,
+                 Target target = Target::kUnusedTable);
 
   // Waits until add_block would not wait for at least one more file. Throws on an interrupt.
   void wait_for_capacity();
@@ -53,7 +62,8 @@ class FileIngester {
   // Starts to write the blocks of one load, with all idle threads.
   void submit_load(const std::string& prefix);
 
-  // Waits until the earlier blocks of the loads that start with `prefix` are durably in the store.
+  // Waits until the earlier blocks of the loads that start with `prefix` are in the store, and as
+  // durable as the next batch.
   void flush_files(const std::string& prefix = {},
                    runtime::Interrupts interrupts = runtime::Interrupts::kFatalOnly);
 
@@ -65,6 +75,7 @@ class FileIngester {
     std::vector<std::pair<Lsn, std::string>> blocks;
     MemoryReservation memory;
     uint64_t previous_size = 0;  // Of the load's earlier files.
+    Target target = Target::kUnusedTable;
   };
   using OpenFiles = std::map<std::string, Blocks>;  // By prefix.
   using EntryVisitor = std::function<void(std::string_view key, std::string_view value)>;
@@ -80,8 +91,11 @@ class FileIngester {
   void visit_entries(const Job& job, const EntryVisitor& visit_entry) const;
   bool can_ingest_files() const;
   void write_entries(const Job& job);
+  void flush_memtables(const Job& job);
+  void load_shared_keys(const Job& job, const Path& path);
   bool write_file(const Job& job, const Path& path) const;
   void ingest_file(const Path& path);
+  bool try_ingest_shared_file(const Path& path);
 
   rocksdb::DB& database_;
   const Path directory_;
@@ -89,7 +103,9 @@ class FileIngester {
   const EntryFilter is_included_;
   const size_t file_size_;  // Of the blocks.
   const size_t max_job_count_;
+  const size_t min_shared_file_size_;
   std::atomic<bool> has_failed_ingestion_ = false;
+  std::atomic<Lsn> flush_request_lsn_ = kInvalidLsn;
 
   Mutex mutex_;
   runtime::WaitQueue job_end_ GUARDED_BY(mutex_);

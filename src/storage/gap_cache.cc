@@ -187,4 +187,18 @@ void GapCache::begin_write(std::span<const Mutation> mutations, Sequence sequenc
   evict_gaps();
 }
 
+void GapCache::erase_gaps(std::span<const KeyRange> ranges) {
+  for (const KeyRange& range : ranges) {
+    const LockGuard guard(mutex_);
+    for (auto position = gaps_.upper_bound(range.begin);
+         position != gaps_.end() && position->second.begin < range.end;
+         position = gaps_.upper_bound(range.begin)) {
+      // The part before an appended range is often the head of a queue.
+      if (Gap gap = take_gap(position); gap.begin < range.begin) {
+        insert_gap(range.begin, std::move(gap));
+      }
+    }
+  }
+}
+
 }  // namespace walshift::storage

@@ -34,6 +34,9 @@ class GapCache {
   // Call before the store reaches `sequence` by writing `mutations`, which are sorted by key.
   void begin_write(std::span<const Mutation> mutations, Sequence sequence);
 
+  // Follows begin_write. `ranges` may have gained keys without a mutation.
+  void erase_gaps(std::span<const KeyRange> ranges);
+
  private:
   struct Gap {
     std::string begin;

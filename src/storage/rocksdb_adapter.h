@@ -20,6 +20,9 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
 std::unique_ptr<Iterator> create_stored_iterator(rocksdb::DB& database, SnapshotPtr snapshot,
                                                  KeyRange range, Direction direction);
 
+// Returns the applied LSN of the table files. Blocks the thread.
+Lsn read_flushed_lsn(rocksdb::DB& database);
+
 // Sets `size` to the approximate bytes of `range` in files and memtables. Blocks the thread.
 rocksdb::Status estimate_stored_size(rocksdb::DB& database, const KeyRange& range, uint64_t& size);
 

@@ -28,8 +28,10 @@ bool SortedBlockReader::read_entry() {
     throw Error(sql_state::kDataCorrupted, "a sorted entry shares {} bytes with a key of {} bytes",
                 shared_size, key_.size());
   }
+  const std::string_view suffix = reader_.read_string();
+  has_ascended_ = suffix > std::string_view(key_).substr(shared_size);
   key_.resize(shared_size);
-  key_ += reader_.read_string();
+  key_ += suffix;
   value_ = reader_.read_string();
   return true;
 }

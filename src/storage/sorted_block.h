@@ -16,6 +16,7 @@ class SortedBlockWriter {
   void add_entry(std::string_view key, std::string_view value);
 
   std::string_view get_block() const { return block_; }
+  std::string_view get_last_key() const { return previous_key_; }
   void clear_block();
 
  private:
@@ -31,6 +32,11 @@ class SortedBlockReader {
   // Moves to the next entry, or returns false after the last. Throws XX001 if it is malformed.
   bool read_entry();
 
+  bool is_at_end() const { return reader_.is_at_end(); }
+
+  // Returns whether the current key exceeds the previous one.
+  bool has_ascended() const { return has_ascended_; }
+
   std::string_view get_key() const { return key_; }
   std::string_view get_value() const { return value_; }
 
@@ -38,6 +44,7 @@ class SortedBlockReader {
   ByteReader reader_;
   std::string key_;
   std::string_view value_;
+  bool has_ascended_ = false;
 };
 
 }  // namespace walshift::storage

@@ -34,6 +34,7 @@
 #include "storage/retrying_file.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/scan_permit.h"
+#include "storage/table_partitioner.h"
 #include "storage/value_cache.h"
 #include "storage/write_batch_encoder.h"
 #include "storage/write_pacer.h"
@@ -99,6 +100,10 @@ bool try_read_without_blocking(rocksdb::DB& database, rocksdb::ReadOptions optio
 
 Lsn read_applied_lsn(const Path& directory) {
   return read_closed_store_lsn(directory, /*tolerates_damage=*/false);
+}
+
+Lsn read_flushed_lsn(rocksdb::DB& database) {
+  return read_applied_lsn(database, rocksdb::kPersistedTier);
 }
 
 bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
@@ -180,7 +185,9 @@ class Store::Writer {
 
   void write_batch(Batch& batch, Lsn applied_lsn) {
     key_filter_.remove_tables(batch.get_erased_ranges());
-    key_filter_.remove_tables(batch.get_loaded_ranges());
+    for (const KeyRange& range : batch.get_loaded_ranges()) {
+      key_filter_.remove_tables({{make_prefix_range(get_table_prefix(range.begin))}});
+    }
     expand_small_erased_ranges(database_, batch);
     WriteBatchEncoder encoder(batch.get_size(), batch.get_mutations().size() + 1);
     encoder.add_put(kAppliedLsnKey, {applied_lsn, {}});
@@ -199,6 +206,7 @@ class Store::Writer {
     reclaimer_.save_ranges(reclaimed_ranges, output);
     const Sequence sequence = database_.GetLatestSequenceNumber() + output.Count();
     range_cache_.get_gaps().begin_write(batch.get_mutations(), sequence);
+    range_cache_.get_gaps().erase_gaps(batch.get_loaded_ranges());
     cache_.begin_write(batch, sequence);
     rocksdb::WriteOptions options;
     options.disableWAL = true;
@@ -481,7 +489,7 @@ void Store::flush() {
   const Lsn applied_lsn = get_applied_lsn();
   while (true) {
     check_status(database_->Flush({}), "flush");
-    if (read_applied_lsn(*database_, rocksdb::kPersistedTier) >= applied_lsn) {
+    if (read_flushed_lsn(*database_) >= applied_lsn) {
       return;
     }
     runtime::sleep_for(100ms, runtime::Interrupts::kFatalOnly);

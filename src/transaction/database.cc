@@ -24,6 +24,8 @@ std::unique_ptr<Applier> make_applier(const wal::Wal& wal, storage::Store& store
   return std::make_unique<Applier>(store, history);
 }
 
+uint64_t get_lsn_bit(Lsn lsn) { return uint64_t{1} << lsn % 61; }
+
 }  // namespace
 
 std::unique_ptr<storage::Store> open_store(storage::StoreOptions options) {
@@ -56,7 +58,10 @@ void Database::apply_record(const wal::Record& record) {
     runtime::sleep_for(100ms, runtime::Interrupts::kNone);
   }
   // The records after a commit look for its staged mutations in the store.
-  if (record.type == wal::RecordType::kCommit || applier_->get_batch_size() >= kMaxBatchSize) {
+  // Readers must hide a version before the ingester writes it.
+  if (record.type == wal::RecordType::kCommit || applier_->get_batch_size() >= kMaxBatchSize ||
+      (record.type == wal::RecordType::kChunk &&
+       applier_->list_hidden_versions() != read_as_only_writer(snapshot_)->hidden_versions)) {
     publish(record.end_lsn);
   }
   if (record.type == wal::RecordType::kChunk &&
@@ -76,7 +81,7 @@ void Database::retain_storage(catalog::StorageId storage_id, Lsn lsn) {
 
 TimePoint Database::drain_overlays() {
   constexpr Duration kBacklogRetryInterval = 10ms;
-  if (!has_overlays_) {
+  if (!applier_->has_undrained_keys()) {
     return kNoDeadline;
   }
   if (store_.is_backlogged() || injection::reach_point("overlay_before_drain")) {
@@ -113,7 +118,13 @@ std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string
       return read_value(store_, *snapshot, key, value);
     }
   }
-  return store_.read_value(nullptr, key, value);
+  const uint64_t change_count = hidden_change_count_;
+  const std::optional<Lsn> lsn = store_.read_value(nullptr, key, value);
+  if (lsn && ((hidden_lsn_mask_ & get_lsn_bit(*lsn)) != 0 || change_count != hidden_change_count_))
+      [[unlikely]] {
+    return read_value(store_, *get_snapshot(), key, value);
+  }
+  return lsn;
 }
 
 void Database::publish(Lsn lsn) {
@@ -133,13 +144,22 @@ void Database::publish(Lsn lsn) {
 
 void Database::replace_snapshot(Lsn lsn) {
   SnapshotPtr snapshot = std::make_shared<const Snapshot>(
-      Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(), applier_->get_overlays()});
+      Snapshot{lsn, store_.create_snapshot(), applier_->get_catalog(), applier_->get_overlays(),
+               applier_->list_hidden_versions()});
   const LockGuard guard(mutex_);
   snapshot_.swap(snapshot);  // The previous one is released after the mutex.
   snapshot_address_ = snapshot_.get();
   catalog_version_ = snapshot_->catalog->get_version();
   publications_id_ = snapshot_->catalog->get_publications_id();
   has_overlays_ = !snapshot_->overlays.empty();
+  if (snapshot == nullptr || snapshot->hidden_versions != snapshot_->hidden_versions) [[unlikely]] {
+    uint64_t mask = 0;
+    for (const HiddenVersion& version : snapshot_->hidden_versions) {
+      mask |= get_lsn_bit(version.lsn);
+    }
+    ++hidden_change_count_;
+    hidden_lsn_mask_ = mask;
+  }
   if (!snapshot_->overlays.empty()) {
     chunked_commit_lsn_ = snapshot_->overlays.back().commit_lsn;
   }

@@ -147,7 +147,7 @@ class Database {
   // Throws 42704 if no snapshot is exported as `name`.
   SnapshotPtr find_exported_snapshot(const std::string& name) const;
 
-  // Like Store::read_value without a snapshot, but includes the overlays.
+  // Like Store::read_value without a snapshot, but includes the overlays and no hidden version.
   std::optional<Lsn> read_newest_value(std::string_view key, std::string& value) const;
 
  private:
@@ -169,6 +169,8 @@ class Database {
   std::atomic<uint64_t> publications_id_ = 0;          // Of snapshot_.
   std::atomic<Lsn> chunked_commit_lsn_ = kInvalidLsn;  // Of the latest overlay so far.
   std::atomic<bool> has_overlays_ = false;             // Of snapshot_.
+  std::atomic<uint64_t> hidden_lsn_mask_ = 0;  // Has a bit for each hidden version of snapshot_.
+  std::atomic<uint64_t> hidden_change_count_ = 0;  // Rises before that mask changes.
   std::atomic<const Snapshot*> snapshot_address_{};
 
   alignas(kCacheLineSize) mutable AdaptiveMutex mutex_;

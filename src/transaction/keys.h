@@ -32,6 +32,7 @@ enum class SystemKey : char {
   kOpenValues = 'n',
   kBackfilledStorage = 'f',  // By storage id: see ValueReclaimer::retain_storage.
   kLoad = 'i',               // By storage id: see apply/load_tracker.h.
+  kInsertedBlocks = 'j',     // By begin LSN: see apply/block_inserter.h.
   kSampledCommitTime = 'k',  // See record/commit_time.h.
   kSpillLock = 'w',          // See spilled_locks.h. Only in the lock table.
   kObjectLock = 'l',         // By object id. Only in the lock table.

@@ -113,6 +113,34 @@ class OverlayIterator final : public storage::Iterator {
   std::string patched_row_;
 };
 
+// Omits the hidden versions of a snapshot.
+class CommittedIterator final : public storage::Iterator {
+ public:
+  CommittedIterator(const Snapshot& snapshot, std::unique_ptr<Iterator> base)
+      : snapshot_(snapshot), base_(std::move(base)) {
+    skip_hidden_versions();
+  }
+
+  bool is_valid() const override { return base_->is_valid(); }
+  std::string_view get_key() const override { return base_->get_key(); }
+  storage::VersionedValue get_value() const override { return base_->get_value(); }
+
+  void advance() override {
+    base_->advance();
+    skip_hidden_versions();
+  }
+
+ private:
+  void skip_hidden_versions() {
+    for (; base_->is_valid() && snapshot_.hides_version(base_->get_value().lsn); base_->advance()) {
+      runtime::yield_if_due();
+    }
+  }
+
+  const Snapshot& snapshot_;
+  const std::unique_ptr<Iterator> base_;
+};
+
 }  // namespace
 
 bool Overlay::may_contain(std::string_view key) const {
@@ -138,6 +166,9 @@ storage::Mutation decode_staged_value(const Overlay& overlay, std::string_view k
 std::optional<Lsn> read_value(const storage::Store& store, const Snapshot& snapshot,
                               std::string_view key, std::string& value) {
   std::optional<Lsn> lsn = store.read_value(snapshot.rows, key, value);
+  if (lsn && snapshot.hides_version(*lsn)) [[unlikely]] {
+    lsn.reset();
+  }
   for (const Overlay& overlay : snapshot.overlays) {
     std::string staged_value;
     if (!overlay.may_contain(key) ||
@@ -164,6 +195,9 @@ std::unique_ptr<storage::Iterator> create_iterator(const storage::Store& store,
                                                    storage::Direction direction,
                                                    storage::CacheFillCounter* fill_counter) {
   auto iterator = store.create_iterator(snapshot.rows, range, direction, fill_counter);
+  if (!snapshot.hidden_versions.empty()) [[unlikely]] {
+    iterator = std::make_unique<CommittedIterator>(snapshot, std::move(iterator));
+  }
   for (const Overlay& overlay : snapshot.overlays) {
     const catalog::StorageId storage_id = get_storage_id(range.begin);
     if (std::ranges::count(overlay.storage_ids, storage_id) == 0) {

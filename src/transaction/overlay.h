@@ -19,8 +19,8 @@ void start_staged_value(storage::MutationType type, std::string& output);
 storage::Mutation decode_staged_value(const Overlay& overlay, std::string_view key,
                                       std::string_view staged_value);
 
-// Like the methods of Store. `range` lies within one storage id, and `snapshot` must outlive the
-// iterator.
+// Like the methods of Store, without the hidden versions. `range` lies within one storage id, and
+// `snapshot` must outlive the iterator.
 std::optional<Lsn> read_value(const storage::Store& store, const Snapshot& snapshot,
                               std::string_view key, std::string& value);
 std::unique_ptr<storage::Iterator> create_iterator(

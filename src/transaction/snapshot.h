@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 #include <vector>
@@ -20,13 +21,31 @@ struct Overlay {
   std::string drain_key;                        // The lower keys of storage_ids.back() are drained.
 };
 
+// The keys that a chunked transaction has inserted in place, but not committed. See
+// apply/block_inserter.h.
+struct HiddenVersion {
+  Lsn lsn = kInvalidLsn;  // That of all their values.
+  bool is_aborted = false;
+
+  bool operator==(const HiddenVersion&) const = default;
+};
+
 // The rows and the catalog after all records that end at or before `lsn`. Immutable. Must not
 // outlive the store.
 struct Snapshot {
+  // Both take the LSN of a stored value.
+  bool hides_version(Lsn version_lsn) const {
+    return std::ranges::count(hidden_versions, version_lsn, &HiddenVersion::lsn) > 0;
+  }
+  bool includes_version(Lsn version_lsn) const {
+    return version_lsn <= lsn && !hides_version(version_lsn);
+  }
+
   Lsn lsn = kInvalidLsn;
   storage::SnapshotPtr rows;
   catalog::CatalogPtr catalog;
   std::vector<Overlay> overlays;  // Of `rows`, in commit order.
+  std::vector<HiddenVersion> hidden_versions;
 };
 
 using SnapshotPtr = std::shared_ptr<const Snapshot>;

@@ -9,28 +9,6 @@
 namespace walshift::transaction {
 namespace {
 
-void write_optional(ByteWriter& writer, std::optional<std::string_view> bytes) {
-  writer.write_varint(bytes ? bytes->size() + 1 : 0);
-  writer.write_bytes(bytes.value_or(""));
-}
-
-std::optional<std::string_view> read_optional(ByteReader& reader) {
-  const size_t size = reader.read_varint();
-  return size == 0 ? std::nullopt : std::optional(reader.read_bytes(size - 1));
-}
-
-void encode_write(const Write& write, uint64_t previous_offset, std::string& record) {
-  record.clear();
-  ByteWriter writer(record);
-  writer.write_varint(previous_offset + 1);
-  writer.write_fixed(write.type);
-  writer.write_varint(write.table_oid);
-  writer.write_string(write.key);
-  write_optional(writer, write.value);
-  write_optional(writer, write.old_value);
-  writer.write_varint(write.index);
-}
-
 bool contains_index(const std::map<size_t, size_t>& ranges, size_t index) {
   const auto next = ranges.upper_bound(index);
   return next != ranges.begin() && index < std::prev(next)->second;
@@ -109,7 +87,7 @@ struct Spill::KeyState {
     return modes;
   }
 
-  uint64_t last_offset = kNoOffset;
+  uint64_t last_offset = kNoSpillOffset;
   std::string locks;  // From add_lock.
 };
 
@@ -163,10 +141,10 @@ uint64_t Spill::add_batch(std::span<const Write* const> writes, std::vector<Spil
     const Write* write = writes[position];
     const uint64_t previous_offset =
         write->key.empty()
-            ? kNoOffset
+            ? kNoSpillOffset
             : std::exchange(states[state_indexes[position]].last_offset, file_.get_size());
     has_key_updates_ |= write->type == EntryType::kKeyUpdate || write->type == EntryType::kDelete;
-    encode_write(*write, previous_offset, record);
+    encode_spilled_write(*write, previous_offset, record);
     file_.append_record(record);
     constexpr size_t kFlushSize = size_t{512} << 10;
     if (file_.get_buffered_size() >= kFlushSize) {
@@ -223,6 +201,7 @@ bool Spill::has_appended_lock(std::string_view key) const {
 
 void Spill::cancel_writes(size_t begin_index, size_t end_index) {
   add_last_range(cancelled_writes_, begin_index, end_index);
+  blocks_.remove_blocks(begin_index);
 }
 
 void Spill::cancel_locks(size_t begin_index, size_t end_index) {
@@ -234,24 +213,42 @@ std::vector<LockMode> Spill::get_lock_modes(std::string_view key) const {
   // In this order, because a concurrent batch moves the appended locks to the index.
   const bool is_appended = has_appended_lock(key);
   std::vector<LockMode> modes = read_key_state(key).list_lock_modes();
-  if (is_appended) {
+  if (is_appended || SpillBlocks::Finder(blocks_).find_write(key) != nullptr) {
     modes.push_back(LockMode::kExclusive);
   }
   return modes;
 }
 
+bool Spill::has_any_key(const BlockRun& run) const {
+  const storage::KeyRange range = run.get_range();
+  std::vector<std::string> appended_keys;
+  {
+    const LockGuard guard(mutex_);
+    for (const AppendedLock& lock : appended_locks_) {
+      if (lock.key >= range.begin && lock.key < range.end) {
+        appended_keys.push_back(lock.key);
+      }
+    }
+  }
+  // In this order, as in get_lock_modes.
+  if (run.has_any_key(std::move(appended_keys))) {
+    return true;
+  }
+  std::string value;
+  const auto keys = index_.create_iterator(range, storage::Direction::kForward);
+  return (keys != nullptr &&
+          run.has_any_key(*keys, [&](auto key) { return index_.read_value(key, value); })) ||
+         blocks_.has_any_key(run);
+}
+
 bool Spill::Reader::load_write(uint64_t offset) {
   next_offset_ = offset;
-  ByteReader reader(records_.read_record(next_offset_));
-  previous_offset_ = reader.read_varint() - 1;
-  write_ = {reader.read_fixed<EntryType>(), static_cast<Oid>(reader.read_varint()),
-            reader.read_string(),           read_optional(reader),
-            read_optional(reader),          reader.read_varint()};
+  write_ = decode_spilled_write(records_.read_record(next_offset_), previous_offset_);
   return !contains_index(spill_.cancelled_writes_, write_.index);
 }
 
 const Write* Spill::Reader::find_linked_write(uint64_t offset, size_t write_count) {
-  for (; offset != kNoOffset; offset = previous_offset_) {
+  for (; offset != kNoSpillOffset; offset = previous_offset_) {
     if (load_write(offset) && write_.index < write_count) {
       return &write_;
     }
@@ -260,7 +257,11 @@ const Write* Spill::Reader::find_linked_write(uint64_t offset, size_t write_coun
 }
 
 const Write* Spill::Reader::find_write(std::string_view key, size_t write_count) {
-  return find_linked_write(spill_.read_key_state(key).last_offset, write_count);
+  const Write* write = find_linked_write(spill_.read_key_state(key).last_offset, write_count);
+  if (write == nullptr) {
+    write = blocks_.find_write(key);
+  }
+  return write != nullptr && write->index < write_count ? write : nullptr;
 }
 
 const Write* Spill::Reader::read_next_write() {
@@ -279,8 +280,9 @@ std::optional<std::string> Spill::Reader::read_next_candidate_key(KeyUpdateKind 
     if (kind == KeyUpdateKind::kRelocation && write->type == EntryType::kKeyUpdate) {
       return previous_key;
     }
-    if (kind == KeyUpdateKind::kRelocation ? write->type == EntryType::kDelete
-                                           : write->table_oid != kInvalidOid && write->value) {
+    if (kind == KeyUpdateKind::kRelocation
+            ? write->type == EntryType::kDelete
+            : write->table_oid != kInvalidOid && write->value && !write->key.empty()) {
       return std::string(write->key);
     }
     previous_key = write->key;
@@ -302,15 +304,19 @@ bool Spill::Reader::has_exclusive_update(std::string_view key) {
 
 std::optional<std::string> Spill::Reader::find_updated_key(std::string_view key,
                                                            KeyUpdateKind kind) {
+  if (blocks_.find_write(key) != nullptr) {
+    return std::nullopt;  // No row had the key.
+  }
   if (kind == KeyUpdateKind::kExclusiveUpdate) {
     return has_exclusive_update(key) ? std::optional<std::string>(key) : std::nullopt;
   }
   std::optional<std::string> new_key;
   for (size_t first_index = 0;; first_index = write_.index + 1) {
     // The row leaves its key with the first write that is not a kUpdate.
-    uint64_t key_update_offset = kNoOffset;
+    uint64_t key_update_offset = kNoSpillOffset;
     std::optional<EntryType> first_type;
-    for (const Write* write = find_write(new_key ? *new_key : key, SIZE_MAX);
+    for (const Write* write = find_linked_write(
+             spill_.read_key_state(new_key ? *new_key : key).last_offset, SIZE_MAX);
          write != nullptr && write->index >= first_index;
          write = find_linked_write(previous_offset_, SIZE_MAX)) {
       if (write->type != EntryType::kUpdate) {
@@ -330,9 +336,31 @@ Spill::Cursor::Cursor(const Spill& spill, size_t write_count, const storage::Key
                       storage::Direction direction)
     : reader_(spill),
       write_count_(write_count),
-      keys_(spill.index_.create_iterator(range, direction)) {}
+      is_forward_(direction == storage::Direction::kForward),
+      keys_(spill.index_.create_iterator(range, direction)),
+      runs_(spill.blocks_.create_iterators(range, direction, write_count)) {}
 
 const Write* Spill::Cursor::read_write() {
+  for (const auto& run : runs_) {
+    if (run->is_valid() && write_ != nullptr && run->get_key() == write_->key) {
+      run->advance();
+      break;  // No two runs share a key.
+    }
+  }
+  if (write_ == linked_write_) {
+    linked_write_ = read_linked_write();
+  }
+  write_ = linked_write_;  // It follows the block with its key, if there is one.
+  for (const auto& run : runs_) {
+    if (run->is_valid() && (write_ == nullptr || (is_forward_ ? run->get_key() < write_->key
+                                                              : run->get_key() > write_->key))) {
+      write_ = &run->get_write();
+    }
+  }
+  return write_;
+}
+
+const Write* Spill::Cursor::read_linked_write() {
   const Write* write = nullptr;
   for (; write == nullptr && keys_ != nullptr && keys_->is_valid(); keys_->advance()) {
     runtime::yield_if_due();

@@ -9,9 +9,9 @@
 
 #include "common/mutex.h"
 #include "transaction/lock_mode.h"
-#include "transaction/spill_file.h"
+#include "transaction/spill_blocks.h"
 #include "transaction/spill_index.h"
-#include "transaction/write.h"
+#include "transaction/spill_record.h"
 
 namespace walshift::transaction {
 
@@ -24,10 +24,11 @@ struct SpilledLock {
 
 // The writes and key locks that one transaction has moved to disk. A file has the writes in order,
 // each linked to the previous write of its key. An index maps a key to its last write
-// and its locks. A rollback only records the range of indexes that it cancels.
+// and its locks. A rollback only records the range of indexes that it cancels. The first write to a
+// key can also be part of a sorted block in that file.
 //
-// Only the transaction changes a spill. Other threads may call get_lock_modes at any time, and use
-// a Reader after the last change.
+// Only the transaction changes a spill. Other threads may call get_lock_modes and has_any_key at
+// any time, and use a Reader after the last change.
 class Spill {
  public:
   class Reader;
@@ -39,6 +40,13 @@ class Spill {
   // `writes` follow the earlier ones. Returns the number of bytes added. Blocks the thread. Has no
   // effect if it throws.
   uint64_t add_batch(std::span<const Write* const> writes, std::vector<SpilledLock> locks);
+
+  // Their write indexes must follow those of the earlier writes.
+  SpillBlocks& get_blocks() { return blocks_; }
+  const SpillBlocks& get_blocks() const { return blocks_; }
+
+  // Returns true if a key of `run` has a write or a lock here, perhaps a cancelled one.
+  bool has_any_key(const BlockRun& run) const;
 
   // Cancel the writes or locks from `begin_index` up to, and excluding, `end_index`.
   void cancel_writes(size_t begin_index, size_t end_index);
@@ -60,8 +68,6 @@ class Spill {
   }
 
  private:
-  static constexpr uint64_t kNoOffset = UINT64_MAX;
-
   struct KeyState;
 
   struct AppendedLock {
@@ -77,6 +83,7 @@ class Spill {
 
   SpillFile file_;
   SpillIndex index_;
+  SpillBlocks blocks_{file_};
   bool has_key_updates_ = false;
   bool has_update_locks_ = false;
   IndexRanges cancelled_writes_;
@@ -92,16 +99,18 @@ class Spill {
 // Reads the writes that are not cancelled. A result is valid until the next call.
 class Spill::Reader {
  public:
-  explicit Reader(const Spill& spill) : spill_(spill), records_(spill.file_) {}
+  explicit Reader(const Spill& spill)
+      : spill_(spill), records_(spill.file_), blocks_(spill.blocks_) {}
 
   // Returns the last write to `key` among the first `write_count`, or null.
   const Write* find_write(std::string_view key, size_t write_count);
 
-  // Returns the write that follows the last result, at first the first one, or null.
+  // Returns the write that follows the last result, at first the first one, or null. A sorted block
+  // is one write without a key.
   const Write* read_next_write();
 
-  // Returns false if the last result is the first write to its key.
-  bool may_have_previous_write() const { return previous_offset_ != kNoOffset; }
+  // Returns false if the last result is the first write to its key outside a block.
+  bool may_have_previous_write() const { return previous_offset_ != kNoSpillOffset; }
 
   // Returns the final key of the row that had `key` before the transaction, if it has an update of
   // `kind`. That key is empty if the row was deleted.
@@ -120,8 +129,9 @@ class Spill::Reader {
 
   const Spill& spill_;
   SpillFile::Reader records_;
+  SpillBlocks::Finder blocks_;
   Write write_{};
-  uint64_t previous_offset_ = kNoOffset;  // Of the previous write to the key of write_.
+  uint64_t previous_offset_ = kNoSpillOffset;  // Of the previous write to the key of write_.
   uint64_t next_offset_ = 0;
 };
 
@@ -135,9 +145,15 @@ class Spill::Cursor {
   const Write* read_write();
 
  private:
+  const Write* read_linked_write();
+
   Reader reader_;
   const size_t write_count_;
+  const bool is_forward_;
   std::unique_ptr<storage::Iterator> keys_;
+  const SpillBlocks::RunIterators runs_;
+  const Write* linked_write_ = nullptr;  // The next one outside the blocks.
+  const Write* write_ = nullptr;         // The last result.
 };
 
 }  // namespace walshift::transaction

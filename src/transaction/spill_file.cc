@@ -51,7 +51,7 @@ void SpillFile::flush() {
 }
 
 void SpillFile::truncate(uint64_t offset) {
-  flushed_size_ = std::min(flushed_size_, offset);
+  flushed_size_ = std::min(flushed_size_.load(), offset);
   synced_size_ = std::min(synced_size_, offset);
   buffer_.resize(offset - flushed_size_);
 }

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <atomic>
+
 #include "transaction/spill_directory.h"
 
 namespace walshift::transaction {
 
-// A temporary, append-only file of records. Not thread-safe, except that readers may run
-// concurrently once appends have ended.
+// A temporary, append-only file of records. Not thread-safe, except that readers of flushed records
+// may run concurrently.
 class SpillFile {
  public:
   // Reads flushed records, on the I/O pool. Fastest in file order.
@@ -45,7 +47,7 @@ class SpillFile {
  private:
   SpillDirectory& directory_;
   std::optional<File> file_;  // Created by the first flush.
-  uint64_t flushed_size_ = 0;
+  std::atomic<uint64_t> flushed_size_ = 0;
   uint64_t synced_size_ = 0;
   std::string buffer_;
 };

@@ -31,6 +31,7 @@ class TermLog {
 
   Term get_term() const { return term_; }
   wal::Wal& get_wal() { return wal_; }
+  const storage::Store& get_store() const { return store_; }
   disk::Ledger& get_disk_ledger() { return store_.get_disk_ledger(); }
 
   // Returns the end LSN, or nullopt if the barrier or `condition` rejects it. Throws 40001 if the

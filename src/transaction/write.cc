@@ -15,8 +15,9 @@ void WriteEncoder::append_lean_entry(const Write& write,
                                      std::optional<std::string_view> stored_value,
                                      std::string& output) {
   if (write.key.empty()) {
-    if (write.type == EntryType::kCatalogChange || write.type == EntryType::kNotification) {
-      encode_entry({.type = write.type, .value = *write.value}, output);
+    if (write.type == EntryType::kCatalogChange || write.type == EntryType::kNotification ||
+        write.type == EntryType::kInsertBlock) {
+      append_rich_entry(write, output);
     }
   } else if (write.type == EntryType::kPutValue || write.type == EntryType::kRetireValue) {
     if (write.value || stored_value) {

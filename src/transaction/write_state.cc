@@ -362,6 +362,35 @@ void WriteState::spill_memory() {
   next_check_size_ = kMinThresholdSize;
 }
 
+bool WriteState::try_spill_run(const BlockRun& run, Oid table_oid, bool needs_locks,
+                               bool is_sparse) {
+  if (spill_ == nullptr || get_memory_size() > 0) {
+    spill_memory();
+  }
+  if (!spill_->get_blocks().can_add_run(run) || spill_->has_any_key(run)) {
+    return false;
+  }
+  if (needs_locks) {
+    if (registration_ == nullptr) {
+      register_spill();
+    }
+    registration_->add_all_keys();
+  }
+  const size_t write_index = write_set_->get_write_count();
+  uint64_t total_size = spilled_batches_.empty() ? 0 : spilled_batches_.back().total_size;
+  runtime::run_blocking(
+      [&] { total_size += spill_->get_blocks().add_run(run, table_oid, write_index, is_sparse); });
+  unused_request_ = nullptr;
+  write_set_ = std::make_shared<WriteSet>(spill_, write_index + 1);
+  ++spilled_lock_count_;  // So that a rollback wakes the waiters.
+  spilled_batches_.push_back({create_savepoint(), total_size});
+  spill_directory_.check_transaction_size(total_size);
+  // Whoever locks a key from here on finds the run. Locks move from the table to spills.
+  const storage::KeyRange range = run.get_range();
+  return !needs_locks || !(run.has_any_key(lock_table_.list_used_keys(range.begin, range.end)) ||
+                           spilled_locks_.has_any_key(run, spill_.get()));
+}
+
 void WriteState::release_written_keys(Lsn commit_lsn, KeyUpdateLog& exclusive_update_log) {
   if (reservations_ != nullptr) {
     reservations_->mark_committed(commit_lsn);

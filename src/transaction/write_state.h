@@ -95,6 +95,11 @@ class WriteState {
   // Moves the writes and key locks that are in memory to the spill.
   void spill_memory();
 
+  // Adds the entries of `run` as one write (see SpillBlocks::add_run), and locks them if
+  // `needs_locks` is set. Returns false if this or another transaction has written or locked one of
+  // the keys, and the caller must then roll back to a savepoint. Never waits for a lock.
+  bool try_spill_run(const BlockRun& run, Oid table_oid, bool needs_locks, bool is_sparse);
+
   // Null before the first spill.
   const std::shared_ptr<Spill>& get_spill() const { return spill_; }
 

@@ -157,20 +157,36 @@ void append_copy_field(std::string& output, std::string_view text, const CopyOpt
 }
 
 bool CopyReader::read_row() {
+  const std::optional<std::string_view> record = read_record();
+  if (record) {
+    split_record(*record);
+  }
+  return record.has_value();
+}
+
+std::optional<std::string_view> CopyReader::read_record() {
   const bool is_binary = options_.format == CopyFormat::kBinary;
   if (line_number_ == 0 && is_binary) {
     read_binary_header();
   } else if (line_number_ == 0 && options_.header != CopyHeader::kNone) {
     read_header_line();
   }
-  if (is_binary) {
-    return read_binary_row();
+  if (!(is_binary ? read_binary_row() : read_data_line())) {
+    return std::nullopt;
   }
-  if (!read_data_line()) {
-    return false;
+  return line_;
+}
+
+void CopyReader::split_record(std::string_view record) {
+  if (options_.format != CopyFormat::kBinary) {
+    return split_line(record);
   }
-  split_line();
-  return true;
+  ByteReader reader(record);
+  for (CopyField& field : fields_) {
+    const auto size = reader.read_big_endian<int32_t>();
+    field.is_null = size == -1;
+    field.bytes = reader.read_bytes(std::max(size, 0));
+  }
 }
 
 bool CopyReader::has_input() {
@@ -182,33 +198,36 @@ bool CopyReader::has_input() {
   return !chunk_.empty();
 }
 
-void CopyReader::read_bytes(size_t size, std::string& output) {
+// Appends to line_.
+void CopyReader::append_bytes(size_t size) {
   types::check_new_value_size(size);
-  output.clear();
-  while (output.size() < size) {
+  while (size > 0) {
     if (!has_input()) {
       throw Error(kBadCopyFileFormat, "unexpected EOF in COPY data");
     }
-    const std::string_view piece = chunk_.substr(0, size - output.size());
-    output += piece;
+    const std::string_view piece = chunk_.substr(0, size);
+    line_ += piece;
     chunk_.remove_prefix(piece.size());
+    size -= piece.size();
   }
 }
 
+// Also appends it to line_.
 template <typename Integer>
 Integer CopyReader::read_integer() {
-  read_bytes(sizeof(Integer), line_);
-  return ByteReader(line_).read_big_endian<Integer>();
+  append_bytes(sizeof(Integer));
+  return ByteReader(std::string_view(line_).substr(line_.size() - sizeof(Integer)))
+      .read_big_endian<Integer>();
 }
 
 void CopyReader::read_binary_header() {
   // The signature and the critical half of the flags; a reader ignores the rest of the header.
   const std::string_view required_prefix = kBinaryCopyHeader.substr(0, 13);
-  read_bytes(required_prefix.size() + sizeof(uint16_t), line_);
+  append_bytes(required_prefix.size() + sizeof(uint16_t));
   if (!line_.starts_with(required_prefix)) {
     throw Error(kBadCopyFileFormat, "COPY file signature or flags not recognized");
   }
-  read_bytes(read_integer<uint32_t>(), line_);
+  append_bytes(read_integer<uint32_t>());
 }
 
 bool CopyReader::read_binary_row() {
@@ -224,13 +243,13 @@ bool CopyReader::read_binary_row() {
     throw Error(kBadCopyFileFormat, "row field count is {}, expected {}", field_count,
                 fields_.size());
   }
-  for (CopyField& field : fields_) {
+  line_.clear();
+  for (int16_t index = 0; index < field_count; ++index) {
     const auto size = read_integer<int32_t>();
     if (size < -1) {
       throw Error(kBadCopyFileFormat, "invalid field size {}", size);
     }
-    field.is_null = size == -1;
-    read_bytes(std::max(size, 0), field.bytes);
+    append_bytes(std::max(size, 0));
   }
   return true;
 }
@@ -326,7 +345,7 @@ void CopyReader::read_header_line() {
   const bool must_match = options_.header == CopyHeader::kMatch;
   try {
     types::check_utf8(line_);
-    split_line();
+    split_line(line_);
   } catch (const Error&) {
     if (must_match) {
       throw;
@@ -347,9 +366,9 @@ void CopyReader::read_header_line() {
   }
 }
 
-void CopyReader::split_line() {
+void CopyReader::split_line(std::string_view line) {
   const bool is_csv = options_.format == CopyFormat::kCsv;
-  types::Scanner scanner(line_);
+  types::Scanner scanner(line);
   for (size_t index = 0; index < fields_.size(); ++index) {
     if (index > 0 && !scanner.consume(options_.delimiter)) {
       throw Error(kBadCopyFileFormat, "missing data for column \"{}\"",
@@ -358,7 +377,7 @@ void CopyReader::split_line() {
     }
     CopyField& field = fields_[index];
     field.bytes.clear();
-    const auto rest = std::string_view(line_).substr(line_.size() - scanner.get_remaining_size());
+    const auto rest = line.substr(line.size() - scanner.get_remaining_size());
     const size_t size =
         get_plain_prefix_size(rest, options_.delimiter, is_csv ? options_.quote : '\\');
     if (size == rest.size() || rest[size] == options_.delimiter) {

@@ -40,13 +40,18 @@ class CopyReader {
   // Returns false once all input is consumed. Malformed input throws 22P04.
   bool read_row();
 
+  // The two steps of read_row. A record is a line without its end, or the fields of a binary row,
+  // and is valid until the next read. Any reader with the same options can split it.
+  std::optional<std::string_view> read_record();
+  void split_record(std::string_view record);
+
   // One field per column.
   const std::vector<CopyField>& get_fields() const { return fields_; }
   uint64_t get_line_number() const { return line_number_; }
 
  private:
   bool has_input();
-  void read_bytes(size_t size, std::string& output);
+  void append_bytes(size_t size);
   template <typename Integer>
   Integer read_integer();
   void read_binary_header();
@@ -56,7 +61,7 @@ class CopyReader {
   void consume_line_end();
   bool read_data_line();
   void read_header_line();
-  void split_line();
+  void split_line(std::string_view line);
 
   const CopyOptions& options_;
   Source source_;

@@ -1,9 +1,8 @@
 #include <fmt/format.h>
 
-#include "server/copy/format.h"
+#include "server/copy/source.h"
 #include "server/session/session.h"
 #include "server/utility/utility.h"
-#include "types/datetime.h"
 #include "types/identifier.h"
 
 namespace walshift::server {
@@ -113,24 +112,6 @@ sql::PlanPtr prepare_insert(Session& session, const std::string& table_name,
                                       parameter_oids, session);
 }
 
-// A file can come from a locale that writes the day first, which DateStyle MDY would misread.
-void check_unambiguous_date(std::string_view text) {
-  types::Scanner scanner(types::trim_spaces(text));
-  const auto read_month = [&scanner]() -> int64_t {
-    const std::string_view digits = scanner.read_digits();
-    const bool has_separator = scanner.consume('/') || scanner.consume('.') || scanner.consume('-');
-    const int64_t number = has_separator && digits.size() <= 2 ? types::parse_digits(digits) : 0;
-    return number <= 12 ? number : 0;
-  };
-  const int64_t first = read_month();
-  const int64_t second = first != 0 ? read_month() : 0;
-  if (second != 0 && second != first) {
-    throw Error(sql_state::kInvalidDatetimeFormat,
-                "the order of day and month is ambiguous in \"{}\"", text)
-        .with_hint("Write dates as YYYY-MM-DD, or run SET DateStyle = MDY or DMY.");
-  }
-}
-
 uint64_t copy_from_client(Session& session, const std::string& table_name,
                           const ResultColumns& columns, const CopyOptions& options,
                           CopyProgress& progress) {
@@ -138,7 +119,7 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
   protocol::Connection& connection = session.get_connection();
   connection.set_holds_locks(true);
   bool has_requested_data = false;
-  CopyReader reader(options, [&] {
+  const auto read_data = [&] {
     // Requested only now, so that the client sends nothing if the table cannot be written.
     if (!std::exchange(has_requested_data, true)) {
       write_copy_response(connection.get_output(), BackendType::kCopyInResponse,
@@ -148,7 +129,7 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
     const std::optional<std::string_view> data = read_copy_data(connection);
     progress.add_bytes(data ? data->size() : 0);
     return data;
-  });
+  };
 
   const Settings::Overrides& overrides = session.get_settings().get_overrides();
   const bool has_date_order =
@@ -156,36 +137,19 @@ uint64_t copy_from_client(Session& session, const std::string& table_name,
       overrides.local_values.contains(Setting::kDateStyle) ||
       session.get_format_options().datetime_style.order != types::DateOrder::kMdy;
 
-  size_t column_index = columns.size();  // Less while a field is converted.
-  const auto read_row = [&](std::span<types::Value> row) {
-    if (!reader.read_row()) {
-      return false;
-    }
-    for (column_index = 0; column_index < columns.size(); ++column_index) {
-      const CopyField& field = reader.get_fields()[column_index];
-      const types::Type type = columns[column_index].type;
-      if (field.is_null) {
-        row[column_index] = {};
-      } else if (options.format == CopyFormat::kBinary) {
-        row[column_index] = types::parse_binary(field.bytes, type, session.get_format_options());
-      } else {
-        if (!has_date_order && (type.oid == types::kDate || type.oid == types::kTimestamp ||
-                                type.oid == types::kTimestamptz)) {
-          check_unambiguous_date(field.bytes);
-        }
-        row[column_index] = types::parse_text(field.bytes, type, session.get_format_options());
-      }
-    }
-    progress.add_row();
-    return true;
-  };
+  // The transaction can have renamed a label.
+  const catalog::CatalogPtr worker_catalog =
+      session.get_transaction().create_savepoint().catalog_change_count == 0
+          ? session.get_transaction().get_newest_catalog()
+          : nullptr;
+  CopySource source(
+      {options, columns, session.get_format_options(), has_date_order, worker_catalog.get()},
+      read_data, progress);
   try {
-    return session.get_engine().insert_rows(plan, read_row, session);
+    return session.get_engine().insert_rows(plan, source, session);
   } catch (Error& error) {
     throw std::move(error).with_field(
-        ErrorField::kContext,
-        fmt::format("COPY {}, line {}{}", table_name, reader.get_line_number(),
-                    column_index < columns.size() ? ", column " + columns[column_index].name : ""));
+        ErrorField::kContext, fmt::format("COPY {}, {}", table_name, source.describe_position()));
   }
 }
 

@@ -419,9 +419,8 @@ std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Va
       .open_cursor(plan, std::move(parameters), session, std::move(retention));
 }
 
-uint64_t Engine::insert_rows(PlanPtr& plan, const ParameterReader& read_parameters,
-                             SessionContext& session) {
-  return begin_execution(plan, session).insert_rows(read_parameters, session);
+uint64_t Engine::insert_rows(PlanPtr& plan, RecordSource& source, SessionContext& session) {
+  return begin_execution(plan, session).insert_rows(source, session);
 }
 
 }  // namespace walshift::sql

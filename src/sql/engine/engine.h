@@ -21,6 +21,8 @@ class SpillDirectory;
 
 namespace walshift::sql {
 
+class RecordSource;
+
 class FunctionRegistry;
 class PlanCache;
 class SavedPlan;
@@ -168,13 +170,9 @@ class Engine {
   std::unique_ptr<Cursor> open_cursor(PlanPtr& plan, std::vector<types::Value> parameters,
                                       SessionContext& session, bool is_described = true);
 
-  // Overwrites its argument with the next parameter values, or returns false at the end.
-  using ParameterReader = std::function<bool(std::span<types::Value>)>;
-
-  // Executes an INSERT without RETURNING once per set of parameter values, as one statement, and
+  // Executes an INSERT without RETURNING once per record, as one statement, and
   // returns the number of inserted rows. Serves COPY FROM.
-  uint64_t insert_rows(PlanPtr& plan, const ParameterReader& read_parameters,
-                       SessionContext& session);
+  uint64_t insert_rows(PlanPtr& plan, RecordSource& source, SessionContext& session);
 
  private:
   // Both return a current plan with its tables locked. acquire_plan tries `plan` first, if not

@@ -11,6 +11,7 @@
 #include "sql/access/redaction.h"
 #include "sql/binder/scope.h"
 #include "sql/binder/statement_body.h"
+#include "sql/executor/bulk_insert.h"
 #include "sql/executor/enclosing_write.h"
 #include "sql/executor/modify.h"
 #include "sql/executor/stored_cursor.h"
@@ -493,8 +494,7 @@ std::unique_ptr<Cursor> StatementPlan::make_result(uint64_t row_count, SpillQueu
   return std::make_unique<StoredCursor>(format_command_tag(command, row_count), std::move(rows));
 }
 
-uint64_t StatementPlan::insert_rows(const Engine::ParameterReader& read_parameters,
-                                    SessionContext& session) const {
+uint64_t StatementPlan::insert_rows(RecordSource& source, SessionContext& session) const {
   check_privileges(session);
   Execution execution(session, fixed_plan_->subplans, fixed_plan_->variable_count,
                       types::Row(bound_.parameter_types.size()));
@@ -502,8 +502,14 @@ uint64_t StatementPlan::insert_rows(const Engine::ParameterReader& read_paramete
                                        protected_table_oids_.empty() ? 0 : target_count_);
   TableWriter writer(*target_, execution);
   writer.begin_statement(bound_.body);
-  while (read_parameters(execution.get_parameters())) {
-    writer.execute_insert(std::get<Insert>(bound_.body), fixed_plan_->root);
+  const Insert& insert = std::get<Insert>(bound_.body);
+  while (const std::optional<std::string_view> record = source.read_record()) {
+    source.parse_record(*record, execution.get_parameters());
+    writer.execute_insert(insert, fixed_plan_->root);
+    if (should_insert_in_bulk(insert, writer.get_row_count(), execution)) {
+      insert_records_in_bulk(insert, source, writer, execution);
+      break;
+    }
   }
   writer.finish_statement();
   return writer.get_row_count();

@@ -83,8 +83,7 @@ class StatementPlan final : public Plan {
   std::unique_ptr<Cursor> open_cursor(const PlanPtr& self, types::Row parameters,
                                       SessionContext& session,
                                       transaction::KeyUpdateRetention retention) const;
-  uint64_t insert_rows(const Engine::ParameterReader& read_parameters,
-                       SessionContext& session) const;
+  uint64_t insert_rows(RecordSource& source, SessionContext& session) const;
 
  private:
   struct TableLock {

@@ -4,6 +4,7 @@
 
 #include "common/activity_counters.h"
 #include "runtime/task.h"
+#include "sql/executor/bulk_insert.h"
 #include "sql/executor/enclosing_write.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/update_reserver.h"
@@ -50,12 +51,12 @@ bool is_repeatable(const Expression& expression) {
 
 }  // namespace
 
-TableWriter::TableWriter(const ModifyTarget& target, Execution& execution)
+TableWriter::TableWriter(const ModifyTarget& target, Execution& execution, bool fires_triggers)
     : target_(target),
       table_(*target.table),
       execution_(execution),
       transaction_(execution.get_transaction()) {
-  if (!table_.triggers.empty()) [[unlikely]] {
+  if (!table_.triggers.empty() && fires_triggers) [[unlikely]] {
     triggers_ = std::make_unique<TableTriggers>(target.table, execution.get_session());
   }
 }
@@ -93,6 +94,9 @@ void TableWriter::execute_insert(const Insert& insert, const Operator& source) {
   if (source) {
     for (RowStream rows = source.open_stream(execution_); rows.advance();) {
       insert_row(insert, insert.rows[0]);
+      if (should_insert_in_bulk(insert, row_count_, execution_)) {
+        return insert_stream_in_bulk(insert, rows, *this, execution_);
+      }
     }
     return;
   }
@@ -189,11 +193,28 @@ void TableWriter::insert_row(const Insert& insert, const std::vector<Expression>
   for (const Expression& expression : expressions) {
     new_values_.push_back(evaluate_expression(expression, execution_));
   }
+  insert_new_values(insert);
+}
+
+void TableWriter::complete_new_values() {
+  compute_generated_values();
+  check_constraints();
+}
+
+void TableWriter::record_loaded_rows(uint64_t row_count, std::span<const KeyChange> key_changes) {
+  count_activity(table_.oid, TableActivity::kInsertedRows, row_count);
+  row_count_ += row_count;
+  for (const KeyChange& change : key_changes) {
+    runtime::yield_if_due();
+    record_change(change.old_row, change.new_row);
+  }
+}
+
+void TableWriter::insert_new_values(const Insert& insert) {
   if (triggers_ != nullptr && !triggers_->prepare_row(trigger_type::kInsert, {}, new_values_)) {
     return;
   }
-  compute_generated_values();
-  check_constraints();
+  complete_new_values();
   if (!insert.on_conflict || !resolve_conflict(*insert.on_conflict)) {
     transaction_.get_writer().insert_row(table_, new_values_);
     count_activity(table_.oid, TableActivity::kInsertedRows);

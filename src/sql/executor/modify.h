@@ -17,7 +17,7 @@ class TableWriter {
   // The planner's analysis for walshift_row_waits. It runs only after a sampled lock wait.
   using ColumnFinder = std::vector<size_t> (*)(const Update& update);
 
-  TableWriter(const ModifyTarget& target, Execution& execution);
+  TableWriter(const ModifyTarget& target, Execution& execution, bool fires_triggers = true);
 
   // For an INSERT, `source` produces the rows of Insert::source, and is empty without one.
   // Otherwise it is a locking operator (row_lock.h) on the target table.
@@ -27,6 +27,13 @@ class TableWriter {
   // Fires BEFORE STATEMENT triggers. execute_body calls it.
   void begin_statement(const StatementBody& body);
   void execute_insert(const Insert& insert, const Operator& source);
+
+  // For bulk_insert.h, which fills the new values itself. complete_new_values computes the
+  // generated ones and checks the row, as insert_new_values does first.
+  types::Row& get_new_values() { return new_values_; }
+  void complete_new_values();
+  void insert_new_values(const Insert& insert);
+  void record_loaded_rows(uint64_t row_count, std::span<const KeyChange> key_changes);
 
   void update_row(const transaction::LockedRow& row, const std::vector<Assignment>& assignments);
   void delete_row(const transaction::LockedRow& row);

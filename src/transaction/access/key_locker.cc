@@ -72,7 +72,10 @@ std::optional<LockedKey> KeyLocker::try_lock_key(std::string_view key, bool shou
     visibility_.reveal_commit(version.existence_lsn);
   } else if (const auto lsn =
                  context_.get_database().read_newest_value(key, write_state.get_value_buffer())) {
-    version = {*lsn, write_state.get_value_buffer()};
+    // The LSN of a row from a sorted block precedes that of its commit.
+    const Snapshot& snapshot = *visibility_.get_view().snapshot;
+    version = {snapshot.hides_version(*lsn) ? snapshot.lsn + 1 : *lsn,
+               write_state.get_value_buffer()};
   }
   context_.get_primary_state().check_not_superseded();
   if (version.value) {

@@ -65,7 +65,7 @@ struct ReadSource {
   bool read_stored_row(std::string_view key, std::string& row) const {
     // The store caches the newest version, which is usually the snapshot's.
     const std::optional<Lsn> lsn = database.read_newest_value(key, row);
-    return (lsn && *lsn <= view.snapshot->lsn) ||
+    return (lsn && view.snapshot->includes_version(*lsn)) ||
            read_value(database.get_store(), *view.snapshot, key, row);
   }
 };

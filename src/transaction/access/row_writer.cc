@@ -110,7 +110,9 @@ std::optional<IndexEntry> RowWriter::find_index_entry(const catalog::Table& tabl
 // the row only after it is applied, or through a unique key, whose pending version needs the row's.
 LockedKey RowWriter::allocate_row_id_key(const catalog::Table& table) {
   const std::string key = make_row_id_key(
-      table, context_.get_primary_state().get_counters().allocate_value(get_row_id_sequence()));
+      table, next_row_id_ ? *std::exchange(next_row_id_, std::nullopt)
+                          : context_.get_primary_state().get_counters().allocate_value(
+                                get_row_id_sequence()));
   return std::ranges::any_of(table.indexes, &catalog::Index::is_unique)
              ? keys_.lock_new_key(key)
              : LockedKey{context_.get_write_state().copy_bytes(key)};
@@ -162,9 +164,24 @@ void RowWriter::add_row(const catalog::Table& table, const RowValues& values,
   }
 }
 
-void RowWriter::insert_row(const catalog::Table& table, const RowValues& values) {
+bool RowWriter::add_encoded_row(const catalog::Table& table, std::string_view key,
+                                std::string_view row) {
+  WriteState& write_state = context_.get_write_state();
+  const LockedKey locked = keys_.lock_new_key(key);
+  if (!locked.value) {
+    write_state.get_write_set().add_write(
+        {EntryType::kInsert, table.oid, locked.key, write_state.copy_bytes(row)});
+  }
+  return !locked.value;
+}
+
+void RowWriter::prepare_insert() {
   context_.check_writable("INSERT");
   publications_.track_publications();
+}
+
+void RowWriter::insert_row(const catalog::Table& table, const RowValues& values) {
+  prepare_insert();
   add_row(table, values, /*old_table=*/nullptr, /*old_row=*/nullptr);
 }
 

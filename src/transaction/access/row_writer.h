@@ -32,7 +32,12 @@ class RowWriter {
   // The other methods are for the parts of Transaction. A rewrite sets `old_table` and `old_row`.
   void add_row(const catalog::Table& table, const RowValues& values,
                const catalog::Table* old_table, const TableRow* old_row);
-  // Returns false for a duplicate.
+  // Must precede inserts that bypass insert_row.
+  void prepare_insert();
+  // Makes the next row without a primary key get this allocated id.
+  void set_next_row_id(int64_t row_id) { next_row_id_ = row_id; }
+  // Both return false for a duplicate. `row` has no external value.
+  bool add_encoded_row(const catalog::Table& table, std::string_view key, std::string_view row);
   bool add_index_entry(const IndexEntry& entry);
   bool add_new_index_key(const catalog::Table& table, const catalog::Index& index,
                          const IndexEntry& entry, std::string_view row_key);
@@ -61,6 +66,7 @@ class RowWriter {
   PublicationTracker& publications_;
   KeyLocker& keys_;
   OutdatedKeyResolver outdated_keys_;
+  std::optional<int64_t> next_row_id_;
 };
 
 }  // namespace walshift::transaction

@@ -47,7 +47,7 @@ void SchemaWriter::check_table_unchanged(const catalog::Table& table) {
   const auto new_rows = create_iterator(database.get_store(), *newest_snapshot, range);
   for (; old_rows->is_valid() || new_rows->is_valid(); old_rows->advance(), new_rows->advance()) {
     if (!old_rows->is_valid() || !new_rows->is_valid() ||
-        new_rows->get_value().lsn > visibility_.get_snapshot_lsn()) {
+        !visibility_.get_view().snapshot->includes_version(new_rows->get_value().lsn)) {
       throw_concurrent_write("update");
     }
     runtime::yield_if_due();

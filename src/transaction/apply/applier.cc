@@ -14,7 +14,7 @@ Applier::Applier(storage::Store& store, catalog::History& history)
       history_(history),
       stored_lsn_(store.get_applied_lsn()),
       values_(store, batch_),
-      stager_(store, batch_, values_, notifications_) {
+      stager_(store, batch_, values_, notifications_, blocks_) {
   history_.set_change_reader([&store](Lsn lsn) {
     runtime::yield_if_due(runtime::Interrupts::kNone);
     std::string changes;
@@ -46,6 +46,9 @@ void Applier::apply_record(const wal::Record& record) {
   if (lsn <= stored_lsn_) {
     if (record.type == wal::RecordType::kLoad) {
       loads_.redo_record(record.payload, lsn);
+    } else if (record.type == wal::RecordType::kChunk) {
+      const auto [begin_lsn, entries] = wal::split_chunked_payload(record.payload);
+      blocks_.redo_chunk(begin_lsn, entries);
     }
     return;
   }

@@ -26,9 +26,12 @@ class Applier {
   bool write_batch(Lsn lsn);
   size_t get_batch_size() const { return batch_.get_size(); }
 
-  // Writes a part of the oldest overlay to its tables. No record may await write_batch.
+  // Writes a part of the oldest overlay to its tables, or erases some keys of aborted blocks. No
+  // record may await write_batch.
   void drain_overlay_slice();
   const std::vector<Overlay>& get_overlays() const { return stager_.get_overlays(); }
+  std::vector<HiddenVersion> list_hidden_versions() const { return blocks_.list_hidden_versions(); }
+  bool has_undrained_keys() const { return !get_overlays().empty() || blocks_.has_aborted_keys(); }
 
   // Like drain_overlay_slice, for ValueReclaimer::reclaim_slice, whose result it returns.
   bool reclaim_value_slice();
@@ -59,6 +62,7 @@ class Applier {
   storage::Batch batch_;
   ValueReclaimer values_;
   NotificationHub notifications_{stored_lsn_, {}};
+  BlockInserter blocks_{store_, batch_, statistics_};
   ChunkStager stager_;
   LoadTracker loads_{store_, batch_, statistics_};
   XidTracker xids_{store_};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "storage/sorted_block.h"
 #include "transaction/keys.h"
 #include "transaction/subscription_keys.h"
 #include "types/row_codec.h"
@@ -54,8 +55,12 @@ bool has_storage(const catalog::Catalog& catalog, StorageId storage_id) {
 }  // namespace
 
 ChunkStager::ChunkStager(const storage::Store& store, storage::Batch& batch, ValueReclaimer& values,
-                         NotificationHub& notifications)
-    : store_(store), batch_(batch), values_(values), notifications_(notifications) {
+                         NotificationHub& notifications, BlockInserter& blocks)
+    : store_(store),
+      batch_(batch),
+      values_(values),
+      notifications_(notifications),
+      blocks_(blocks) {
   visit_system_values(store, SystemKey::kOpenTransaction, [&](ByteReader reader) {
     const auto begin_lsn = reader.read_fixed<Lsn>();
     open_transactions_[begin_lsn] = {read_storage_ids(reader), read_storage_ids(reader),
@@ -92,6 +97,21 @@ void ChunkStager::add_chunk(Lsn begin_lsn, std::string_view entries,
       transaction.catalog_changes += entry->value;
       is_state_changed = true;
     }
+    if (entry->type == EntryType::kInsertBlock && entry->value.empty()) {
+      blocks_.mark_boundary(begin_lsn, lsn);
+      continue;
+    }
+    if (entry->type == EntryType::kInsertBlock) {
+      const BlockSummary summary = summarize_block(entry->value);
+      is_state_changed |= !has_storage(catalog, summary.storage_id) &&
+                          add_storage_id(transaction.new_storage_ids, summary.storage_id);
+      const bool needs_drain = has_staged_keys(summary.range);
+      for (storage::SortedBlockReader block(entry->value); needs_drain && block.read_entry();) {
+        drain_staged_key(block.get_key());
+      }
+      blocks_.add_block(begin_lsn, entry->value, summary, /*must_follow_batch=*/needs_drain);
+      continue;
+    }
     if (!type) {
       if (entry->type == EntryType::kNotification) {
         notifications_.add_chunk_notification(begin_lsn, entry->value);
@@ -100,7 +120,8 @@ void ChunkStager::add_chunk(Lsn begin_lsn, std::string_view entries,
       continue;
     }
     const StorageId storage_id = get_storage_id(entry->key);
-    if (!has_storage(catalog, storage_id)) {
+    // The ingester could overwrite a mutation of a key from a block.
+    if (!has_storage(catalog, storage_id) && !blocks_.has_blocks(begin_lsn, storage_id)) {
       is_state_changed |= add_storage_id(transaction.new_storage_ids, storage_id);
       batch_.add_mutation({*type, lsn, entry->key, entry->value});
       continue;
@@ -118,6 +139,7 @@ void ChunkStager::add_chunk(Lsn begin_lsn, std::string_view entries,
     batch_.add_mutation({MutationType::kPut, lsn, key.assign(prefix).append(entry->key), value});
   }
   values_.finish_chunk(begin_lsn, lsn);
+  blocks_.finish_chunk(begin_lsn);
   if (is_state_changed) {
     value.clear();
     ByteWriter writer(value);
@@ -140,6 +162,7 @@ ChunkStager::OpenTransaction ChunkStager::take_open_transaction(Lsn begin_lsn, L
 std::string ChunkStager::commit_transaction(Lsn begin_lsn, Lsn lsn) {
   values_.end_chunked_transaction(begin_lsn, lsn, /*is_committed=*/true);
   notifications_.commit_chunked_transaction(begin_lsn, lsn);
+  blocks_.commit_transaction(begin_lsn);
   OpenTransaction transaction = take_open_transaction(begin_lsn, lsn);
   if (!transaction.staged_storage_ids.empty()) {
     overlays_.push_back({begin_lsn, lsn, std::move(transaction.staged_storage_ids)});
@@ -151,6 +174,7 @@ std::string ChunkStager::commit_transaction(Lsn begin_lsn, Lsn lsn) {
 void ChunkStager::abort_transaction(Lsn begin_lsn, Lsn lsn) {
   values_.end_chunked_transaction(begin_lsn, lsn, /*is_committed=*/false);
   notifications_.abort_chunked_transaction(begin_lsn);
+  blocks_.abort_transaction(begin_lsn);
   const OpenTransaction transaction = take_open_transaction(begin_lsn, lsn);
   if (!transaction.staged_storage_ids.empty()) {
     batch_.erase_range(storage::make_prefix_range(make_staging_prefix(begin_lsn)));
@@ -163,9 +187,25 @@ void ChunkStager::abort_transaction(Lsn begin_lsn, Lsn lsn) {
 void ChunkStager::abort_open_transactions(Lsn lsn) {
   values_.abort_open_transactions(lsn);
   notifications_.abort_chunked_transactions();
+  blocks_.abort_open_transactions();
   while (!open_transactions_.empty()) {
     abort_transaction(open_transactions_.begin()->first, lsn);
   }
+}
+
+// `range` lies within one storage id.
+bool ChunkStager::has_staged_keys(const storage::KeyRange& range) const {
+  return std::ranges::any_of(overlays_, [&](const Overlay& overlay) {
+    if (!overlay.may_contain(range.end)) {
+      return false;
+    }
+    const std::string prefix = make_staging_prefix(overlay.begin_lsn);
+    return store_.find_first_key(nullptr, {prefix + range.begin, prefix + range.end}).has_value();
+  });
+}
+
+bool ChunkStager::is_storage_readable(const catalog::Catalog& catalog, StorageId storage_id) const {
+  return has_storage(catalog, storage_id) || values_.is_storage_retained(storage_id);
 }
 
 void ChunkStager::drain_staged_key(std::string_view key) {
@@ -184,12 +224,16 @@ void ChunkStager::drain_staged_key(std::string_view key) {
 }
 
 void ChunkStager::drain_slice(const catalog::Catalog& catalog) {
+  if (overlays_.empty()) {
+    return blocks_.erase_aborted_slice(
+        [&](StorageId storage_id) { return is_storage_readable(catalog, storage_id); });
+  }
   Overlay& overlay = overlays_.front();
   const std::string prefix = make_staging_prefix(overlay.begin_lsn);
   for (size_t count = 0, size = 0; !overlay.storage_ids.empty();
        overlay.storage_ids.pop_back(), overlay.drain_key.clear()) {
     const StorageId storage_id = overlay.storage_ids.back();
-    if (!has_storage(catalog, storage_id) && !values_.is_storage_retained(storage_id)) {
+    if (!is_storage_readable(catalog, storage_id)) {
       continue;  // A storage that has been dropped must stay empty.
     }
     const storage::KeyRange range = storage::make_prefix_range(make_storage_prefix(storage_id));

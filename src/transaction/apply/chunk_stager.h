@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "transaction/apply/block_inserter.h"
 #include "transaction/apply/notification_hub.h"
 #include "transaction/apply/value_reclaimer.h"
 #include "transaction/overlay.h"
@@ -18,7 +19,7 @@ namespace walshift::transaction {
 class ChunkStager {
  public:
   ChunkStager(const storage::Store& store, storage::Batch& batch, ValueReclaimer& values,
-              NotificationHub& notifications);
+              NotificationHub& notifications, BlockInserter& blocks);
 
   // `lsn` is the end of the record. `catalog` is the newest committed one.
   void add_chunk(Lsn begin_lsn, std::string_view entries, const catalog::Catalog& catalog, Lsn lsn);
@@ -36,7 +37,8 @@ class ChunkStager {
     }
   }
 
-  // Drains the next few hundred keys of the oldest overlay. The batch must be empty.
+  // Drains the next few hundred keys of the oldest overlay, or else erases as many of aborted
+  // blocks. The batch must be empty.
   void drain_slice(const catalog::Catalog& catalog);
 
   void on_batch_written() { drained_keys_.clear(); }
@@ -48,6 +50,8 @@ class ChunkStager {
     std::string catalog_changes;
   };
 
+  bool has_staged_keys(const storage::KeyRange& range) const;
+  bool is_storage_readable(const catalog::Catalog& catalog, catalog::StorageId storage_id) const;
   void drain_staged_key(std::string_view key);
   OpenTransaction take_open_transaction(Lsn begin_lsn, Lsn lsn);
   void save_overlay(const Overlay& overlay);
@@ -56,6 +60,7 @@ class ChunkStager {
   storage::Batch& batch_;
   ValueReclaimer& values_;
   NotificationHub& notifications_;
+  BlockInserter& blocks_;
   std::map<Lsn, OpenTransaction> open_transactions_;  // By begin LSN.
   std::vector<Overlay> overlays_;                     // In commit order.
   absl::flat_hash_set<std::string> drained_keys_;     // By drain_key, in the unwritten batch.

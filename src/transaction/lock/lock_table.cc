@@ -720,6 +720,20 @@ bool LockTable::call_if_unused(std::string_view key, const std::function<bool()>
   return !shard.entries.contains(key) && function();
 }
 
+std::vector<std::string> LockTable::list_used_keys(std::string_view begin, std::string_view end) {
+  std::vector<std::string> keys;
+  for (LockShard& shard : shards_) {
+    runtime::yield_if_due();
+    const LockGuard guard(shard.mutex);
+    for (const auto& [key, entry] : shard.entries) {
+      if (key >= begin && key < end) {
+        keys.emplace_back(key);
+      }
+    }
+  }
+  return keys;
+}
+
 std::vector<LockStatus> LockTable::list_locks() {
   fast_path_->transfer_locks();
   std::vector<LockStatus> locks;

@@ -95,6 +95,10 @@ class LockTable {
   // result of `function`, during which nobody acquires `key`. `function` must not wait.
   bool call_if_unused(std::string_view key, const std::function<bool()>& function);
 
+  // Returns the keys from `begin` up to `end` that have a holder, a waiter or a pending version.
+  // Visits all keys.
+  std::vector<std::string> list_used_keys(std::string_view begin, std::string_view end);
+
   // Omits the rows that nobody awaits or reserves. Each shard is consistent by itself.
   std::vector<LockStatus> list_locks();
   // Returns the sessions that hold, or are earlier in the queue for, a lock that conflicts with the

@@ -49,6 +49,7 @@ void SpilledLocks::release_slot(size_t index) {
     const UnlockGuard unlock(mutex_);
     runtime::yield_if_due(runtime::Interrupts::kNone);
   }
+  groups_[index / kGroupSize]->unfiltered_slots &= ~(uint64_t{1} << index % kGroupSize);
   get_slot(index).registration_count = 0;
   if (--used_slot_count_ == 0) {
     groups_.clear();
@@ -91,6 +92,26 @@ void SpilledLocks::Registration::add_key(std::string_view key) {
   }
 }
 
+void SpilledLocks::Registration::add_all_keys() {
+  const LockGuard guard(locks_.mutex_);
+  locks_.groups_[slot_index_ / kGroupSize]->unfiltered_slots |= uint64_t{1}
+                                                                << slot_index_ % kGroupSize;
+}
+
+bool SpilledLocks::has_any_key(const BlockRun& run, const Spill* own_spill) const {
+  std::vector<std::shared_ptr<const Spill>> others;
+  UniqueLock lock(mutex_);
+  for (const auto& group : groups_) {
+    for (const Slot& slot : group->slots) {
+      if (slot.spill != nullptr && slot.spill.get() != own_spill) {
+        others.push_back(slot.spill);
+      }
+    }
+  }
+  lock.unlock();
+  return std::ranges::any_of(others, [&](const auto& spill) { return spill->has_any_key(run); });
+}
+
 SpilledLocks::Candidates SpilledLocks::list_candidates(std::string_view key,
                                                        const Spill* own_spill) const {
   const uint64_t key_hash = compute_checksum(key);
@@ -101,7 +122,7 @@ SpilledLocks::Candidates SpilledLocks::list_candidates(std::string_view key,
     for (const size_t index : group->select_words(key_hash)) {
       candidates &= group->words[index];
     }
-    for (; candidates != 0; candidates &= candidates - 1) {
+    for (candidates |= group->unfiltered_slots; candidates != 0; candidates &= candidates - 1) {
       const Slot& slot = group->slots[std::countr_zero(candidates)];
       if (slot.spill != nullptr && slot.spill.get() != own_spill) {
         others.emplace_back(slot.wait_key, slot.spill);

@@ -30,6 +30,8 @@ class SpilledLocks {
     // Must precede the moment from which only the spill has a lock on `key`. The effect lasts as
     // long as the spill has any registration.
     void add_key(std::string_view key);
+    // The same for any number of keys, which then pass the filter of this spill unhashed.
+    void add_all_keys();
 
    private:
     SpilledLocks& locks_;
@@ -46,6 +48,9 @@ class SpilledLocks {
   // key to wait for, in the mode kShare.
   std::optional<std::string> find_conflict(std::string_view key, LockMode mode,
                                            const Spill* own_spill) const;
+
+  // Returns true if a spill other than `own_spill` may have a lock on a key of `run`.
+  bool has_any_key(const BlockRun& run, const Spill* own_spill) const;
 
   // Returns the wait keys and the spills that find_conflict has to look up.
   using Candidates = absl::InlinedVector<std::pair<std::string, std::shared_ptr<const Spill>>, 2>;
@@ -67,7 +72,8 @@ class SpilledLocks {
     std::array<size_t, 4> select_words(uint64_t key_hash) const;
 
     std::array<Slot, kGroupSize> slots;
-    std::vector<uint64_t> words;  // Bit i of each belongs to slots[i].
+    std::vector<uint64_t> words;    // Bit i of each belongs to slots[i].
+    uint64_t unfiltered_slots = 0;  // Like a word.
     MemoryReservation memory;
   };
 

@@ -13,9 +13,18 @@ ChunkReader::ChunkReader(const wal::Wal& wal, const wal::Record& commit_record,
 
 std::optional<Entry> ChunkReader::read_entry() {
   while (true) {
-    if (std::optional<Entry> entry = entries_.read_entry()) {
+    if (block_.read_entry()) {
       ++entry_lsn_;
-      return entry;
+      return Entry{EntryType::kInsert, block_table_oid_, block_.get_key(), block_.get_value()};
+    }
+    if (std::optional<Entry> entry = entries_.read_entry()) {
+      if (entry->type != EntryType::kInsertBlock) {
+        ++entry_lsn_;
+        return entry;
+      }
+      block_table_oid_ = entry->table_oid;
+      block_ = storage::SortedBlockReader(block_table_oid_ != kInvalidOid ? entry->value : "");
+      continue;
     }
     runtime::yield_if_due(runtime::Interrupts::kNone);
     const std::optional<wal::Record> record = records_.read_record(limit_lsn_);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "storage/sorted_block.h"
 #include "transaction/record/commit_record.h"
 #include "wal/reader.h"
 
@@ -20,11 +21,11 @@ class ChunkReader {
   const CommitHeader& get_header() const { return header_; }
 
   // Returns nullopt after the last entry. The entry is valid until the next call. Yields, but
-  // throws no interrupt.
+  // throws no interrupt. A kInsertBlock becomes one kInsert per row, or nothing for an index.
   std::optional<Entry> read_entry();
 
   // True between two records. The entries of the commit record come before those of the chunks.
-  bool is_at_record_end() const { return entries_.is_at_end(); }
+  bool is_at_record_end() const { return entries_.is_at_end() && block_.is_at_end(); }
 
   // Requires is_at_record_end.
   void release_memory() { records_.release_memory(); }
@@ -40,6 +41,8 @@ class ChunkReader {
   const CommitHeader header_;
   wal::Reader records_;
   Lsn entry_lsn_ = kInvalidLsn;
+  storage::SortedBlockReader block_;
+  Oid block_table_oid_ = kInvalidOid;
 };
 
 }  // namespace walshift::transaction

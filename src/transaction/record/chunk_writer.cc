@@ -2,6 +2,8 @@
 
 #include <deque>
 
+#include "storage/file_ingester.h"
+#include "transaction/apply/block_inserter.h"
 #include "transaction/record/commit_time.h"
 
 namespace walshift::transaction {
@@ -11,6 +13,8 @@ namespace {
 constexpr size_t kMaxUnappliedChunkCount = 4;
 // While nobody else commits, a larger window keeps replication and apply busy.
 constexpr size_t kMaxExclusiveChunkCount = 32;
+// Replay only copies sorted blocks. This cost lets about 4 MiB of them precede another commit.
+constexpr size_t kBlockChunkCost = 192;
 constexpr uint64_t kDiskCheckIntervalSize = uint64_t{4} << 20;
 
 class ChunkWriter {
@@ -25,17 +29,31 @@ class ChunkWriter {
     // can be far smaller than their spill.
     expected_size_ = is_rich_ ? spill.get_write_size() : 0;
     state_.get_spill_directory().check_standby_disk_space(0, expected_size_);
+    const std::vector<catalog::StorageId> block_storage_ids = spill.get_blocks().list_storage_ids();
+    if (!block_storage_ids.empty()) {
+      append_empty_block();
+    }
     Spill::Reader reader(spill);
+    std::string payload;
     for (const Write* write = reader.read_next_write(); write != nullptr;) {
-      std::string payload = wal::start_chunked_payload(begin_lsn_);
+      payload.assign(wal::start_chunked_payload(begin_lsn_));
+      const bool has_blocks = write->type == EntryType::kInsertBlock;
       size_t count = 0;
       for (; write != nullptr && count < kMaxChunkEntryCount &&
+             (write->type == EntryType::kInsertBlock) == has_blocks &&
              (count == 0 || payload.size() < max_size);
            ++count) {
         append_entry(*write, reader.may_have_previous_write(), payload);
         write = reader.read_next_write();
       }
-      append_chunk(payload, count);
+      has_blocks ? append_block_chunk(payload) : append_entry_chunk(payload, count);
+    }
+    if (!block_storage_ids.empty()) {
+      // Otherwise replay, and with it every commit, would wait for the last files at this commit.
+      state_.wait_until_visible(append_empty_block());
+      for (const catalog::StorageId storage_id : block_storage_ids) {
+        ingester_.flush_files(make_block_prefix(begin_lsn_, storage_id), runtime::Interrupts::kAll);
+      }
     }
   }
 
@@ -51,27 +69,47 @@ class ChunkWriter {
     }
   }
 
-  void append_chunk(std::string_view payload, size_t entry_count) {
+  Lsn append_empty_block() {
+    std::string payload = wal::start_chunked_payload(begin_lsn_);
+    encode_entry({EntryType::kInsertBlock}, payload);
+    return *state_.append_record(wal::RecordType::kChunk, payload);
+  }
+
+  void append_block_chunk(std::string_view payload) {
+    {
+      const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);
+      ingester_.wait_for_capacity();
+    }
+    append_chunk(payload, kBlockChunkCost);
+  }
+
+  void append_entry_chunk(std::string_view payload, size_t entry_count) {
     while (unapplied_lsns_.size() >=
            std::clamp(adjacent_chunk_count_, kMaxUnappliedChunkCount, kMaxExclusiveChunkCount)) {
       state_.wait_until_visible(unapplied_lsns_.front());
       unapplied_lsns_.pop_front();
     }
+    staged_size_ += payload.size();
+    const Lsn end_lsn = append_chunk(payload, entry_count);
+    const bool is_adjacent =
+        !unapplied_lsns_.empty() &&
+        end_lsn - unapplied_lsns_.back() == wal::kRecordHeaderSize + payload.size();
+    adjacent_chunk_count_ = is_adjacent ? adjacent_chunk_count_ + 1 : 0;
+    unapplied_lsns_.push_back(end_lsn);
+  }
+
+  Lsn append_chunk(std::string_view payload, size_t cost) {
     // A chunk of many small entries costs as much as a full one.
-    WriteTicket ticket = state_.admit_write(std::max(payload.size(), kMaxChunkSize), entry_count);
+    WriteTicket ticket = state_.admit_write(std::max(payload.size(), kMaxChunkSize), cost);
     appended_size_ += payload.size();
     if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {
       reserve_disk_space();
     }
     const Lsn end_lsn = *state_.append_record(wal::RecordType::kChunk, payload);
     ticket.report_append(end_lsn);
-    const bool is_adjacent =
-        !unapplied_lsns_.empty() &&
-        end_lsn - unapplied_lsns_.back() == wal::kRecordHeaderSize + payload.size();
-    adjacent_chunk_count_ = is_adjacent ? adjacent_chunk_count_ + 1 : 0;
-    unapplied_lsns_.push_back(end_lsn);
     runtime::pause_at_injection_point("chunked_commit_after_chunk");
     runtime::check_interrupts();
+    return end_lsn;
   }
 
   // The drain writes the staged mutations once more, when it is too late to abort.
@@ -79,8 +117,8 @@ class ChunkWriter {
     runtime::run_blocking([&] {
       state_.get_spill_directory().check_standby_disk_space(appended_size_, expected_size_);
       drain_reservation_ = {};
-      drain_reservation_ =
-          state_.get_disk_ledger().reserve_space(disk::Use::kTransaction, appended_size_);
+      drain_reservation_ = state_.get_disk_ledger().reserve_space(
+          disk::Use::kTransaction, staged_size_ + kDiskCheckIntervalSize);
     });
     checked_size_ = appended_size_;
   }
@@ -88,10 +126,12 @@ class ChunkWriter {
   PrimaryState& state_;
   const Lsn begin_lsn_;
   const bool is_rich_;
+  storage::FileIngester& ingester_ = state_.get_store().get_ingester();
   WriteEncoder encoder_;
   std::deque<Lsn> unapplied_lsns_;
   size_t adjacent_chunk_count_ = 0;  // Since the last record of anyone else.
   uint64_t appended_size_ = 0;
+  uint64_t staged_size_ = 0;  // The part of that outside blocks.
   uint64_t checked_size_ = 0;
   uint64_t expected_size_ = 0;
   disk::Reservation drain_reservation_;

@@ -32,6 +32,8 @@ unsigned get_field_mask(EntryType type) {
       return kValue;
     case EntryType::kInsert:
       return kTableOid | kKey | kValue;
+    case EntryType::kInsertBlock:
+      return kTableOid | kValue;
     case EntryType::kUpdate:
     case EntryType::kKeyUpdate:
       return kTableOid | kKey | kValue | kOldRow;
@@ -68,6 +70,7 @@ std::optional<storage::MutationType> get_mutation_type(EntryType type) {
     case EntryType::kRetireValue:
     case EntryType::kOrigin:
     case EntryType::kNotification:
+    case EntryType::kInsertBlock:
       break;
   }
   return std::nullopt;

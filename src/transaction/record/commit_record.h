@@ -65,6 +65,11 @@ enum class EntryType : uint8_t {
 
   // From format 4, in both kinds of record.
   kNotification,  // value (see notification.h)
+
+  // From format 4, in chunks that have no other type of entry. The value is a sorted block
+  // (storage/sorted_block.h) of absent keys of one storage: rows, or index entries if table_oid is
+  // 0. An empty block precedes and follows those of a transaction. See apply/block_inserter.h.
+  kInsertBlock,  // table_oid, value
 };
 
 // Returns nullopt for an entry that changes no row, index entry or counter.
