@@ -59,7 +59,9 @@ Compactions read 204 MB to drop a table of 100 MB before, and 2-7 MB after. The 
 was not measured. The tombstone can pull a file of the preceding table down through the levels, but only after the
 unlinking.
 
-The saved list of ranges has no sequence numbers, so a range that a restart resumes is read as before.
+The saved list of ranges first had no sequence numbers, so a range that a restart resumed was read as before. It now has
+the sequence before each erasure, which is durable in the same batch as the tombstone. Deriving it at the start was
+rejected: the list also has ranges of live rows that only need a compaction, and nothing else tells them apart.
 
 ## Zstandard
 

@@ -40,27 +40,50 @@ RangeReclaimer::RangeReclaimer(rocksdb::DB& database, WritePacer& pacer, size_t 
   if (!read_stored_value(database, nullptr, kRangesKey, value)) {
     return;
   }
-  std::vector<KeyRange> ranges;
+  const LockGuard guard(mutex_);
+  std::optional<Sequence> previous_sequence;
   for (ByteReader reader(decode_versioned_value(value).bytes); !reader.is_at_end();) {
-    ranges.push_back({std::string(reader.read_string()), std::string(reader.read_string())});
+    KeyRange range{std::string(reader.read_string()), std::string(reader.read_string())};
+    if (range.end.empty() && range.begin.empty()) {
+      previous_sequence = reader.read_varint();
+    } else {
+      erasures_.push_back({std::move(range), 0, std::exchange(previous_sequence, std::nullopt)});
+    }
   }
-  add_ranges(ranges, 0);
+  start_worker();
 }
 
-void RangeReclaimer::save_ranges(std::span<const KeyRange> new_ranges,
+void RangeReclaimer::save_ranges(std::span<const KeyRange> erased_ranges,
+                                 std::optional<Sequence> previous_sequence,
+                                 std::span<const KeyRange> compacted_ranges,
                                  rocksdb::WriteBatch& output) {
   const LockGuard guard(mutex_);
-  if (!std::exchange(has_unsaved_removal_, false) && new_ranges.empty()) {
+  if (!std::exchange(has_unsaved_removal_, false) && erased_ranges.empty() &&
+      compacted_ranges.empty()) {
     return;
   }
   std::string value;
   encode_versioned_value({kInvalidLsn, {}}, value);
-  const auto write_range = [&](const KeyRange& range) {
-    ByteWriter(value).write_string(range.begin);
-    ByteWriter(value).write_string(range.end);
+  // Two empty strings and a sequence precede a range whose files may be unlinked (version 4).
+  const auto write_range = [&](const KeyRange& range, std::optional<Sequence> sequence) {
+    ByteWriter writer(value);
+    if (sequence) {
+      writer.write_string({});
+      writer.write_string({});
+      writer.write_varint(*sequence);
+    }
+    writer.write_string(range.begin);
+    writer.write_string(range.end);
   };
-  std::ranges::for_each(erasures_, write_range, &Erasure::range);
-  std::ranges::for_each(new_ranges, write_range);
+  for (const Erasure& erasure : erasures_) {
+    write_range(erasure.range, erasure.previous_sequence);
+  }
+  for (const KeyRange& range : erased_ranges) {
+    write_range(range, previous_sequence);
+  }
+  for (const KeyRange& range : compacted_ranges) {
+    write_range(range, std::nullopt);
+  }
   check_status(output.Put(kRangesKey, value), "write");
 }
 
@@ -70,6 +93,10 @@ void RangeReclaimer::add_ranges(std::span<const KeyRange> ranges, Sequence seque
   for (const KeyRange& range : ranges) {
     erasures_.push_back({range, sequence, previous_sequence});
   }
+  start_worker();
+}
+
+void RangeReclaimer::start_worker() {
   if (is_worker_running_ || erasures_.empty()) {
     return;
   }

@@ -27,8 +27,11 @@ class RangeReclaimer {
   RangeReclaimer(rocksdb::DB& database, WritePacer& pacer, size_t scale_divisor);
   ~RangeReclaimer() { is_stopping_ = true; }
 
-  // Adds the list of unreclaimed ranges, if it has changed, to the batch that erases `new_ranges`.
-  void save_ranges(std::span<const KeyRange> new_ranges, rocksdb::WriteBatch& output);
+  // Adds the list of unreclaimed ranges, if it has changed, to the batch that erases
+  // `erased_ranges`. For `previous_sequence`, which applies to those, see add_ranges.
+  void save_ranges(std::span<const KeyRange> erased_ranges,
+                   std::optional<Sequence> previous_sequence,
+                   std::span<const KeyRange> compacted_ranges, rocksdb::WriteBatch& output);
 
   // Compacts `ranges` once no snapshot is older than `sequence`, the state that erased them. Call
   // it after each write, which also retries a thread that could not start. With a
@@ -46,6 +49,7 @@ class RangeReclaimer {
     int pass_count = 0;
   };
 
+  void start_worker() REQUIRES(mutex_);
   bool run_step();
   std::list<Erasure>::iterator choose_erasure(Sequence oldest_sequence) REQUIRES(mutex_);
   bool measure_range(Erasure& erasure);

@@ -201,9 +201,12 @@ class Store::Writer {
     for (const KeyRange& range : batch.get_erased_ranges()) {
       check_status(output.DeleteRange(range.begin, range.end), "write");
     }
-    std::vector<KeyRange> reclaimed_ranges = batch.get_erased_ranges();
-    std::ranges::copy(batch.get_compacted_ranges(), std::back_inserter(reclaimed_ranges));
-    reclaimer_.save_ranges(reclaimed_ranges, output);
+    const std::optional<Sequence> previous_sequence =
+        !batch.get_erased_ranges().empty() && can_unlink_files_(applied_lsn)
+            ? std::optional(database_.GetLatestSequenceNumber())
+            : std::nullopt;
+    reclaimer_.save_ranges(batch.get_erased_ranges(), previous_sequence,
+                           batch.get_compacted_ranges(), output);
     const Sequence sequence = database_.GetLatestSequenceNumber() + output.Count();
     range_cache_.get_gaps().begin_write(batch.get_mutations(), sequence);
     range_cache_.get_gaps().erase_gaps(batch.get_loaded_ranges());
@@ -228,11 +231,7 @@ class Store::Writer {
     std::vector<KeyRange> changed_ranges = batch.get_erased_ranges();
     std::ranges::copy(batch.get_loaded_ranges(), std::back_inserter(changed_ranges));
     range_cache_.apply_writes(batch.get_mutations(), changed_ranges, sequence, patcher_);
-    const std::vector<KeyRange>& erased_ranges = batch.get_erased_ranges();
-    reclaimer_.add_ranges(erased_ranges, sequence,
-                          !erased_ranges.empty() && can_unlink_files_(applied_lsn)
-                              ? std::optional(sequence - output.Count())
-                              : std::nullopt);
+    reclaimer_.add_ranges(batch.get_erased_ranges(), sequence, previous_sequence);
     if (!batch.get_compacted_ranges().empty()) {
       reclaimer_.add_ranges(batch.get_compacted_ranges(), sequence);
     }

@@ -3,10 +3,13 @@
 #include <gtest/gtest.h>
 #include <rocksdb/rate_limiter.h>
 
+#include <array>
 #include <random>
 
 #include "common/crypto.h"
+#include "storage/range_reclaimer.h"
 #include "storage/rocksdb_adapter.h"
+#include "storage/write_pacer.h"
 #include "tests/unit/common/test_support.h"
 #include "tests/unit/storage/test_support.h"
 
@@ -33,7 +36,7 @@ class FileUnlinkingTest : public testing::Test {
     options.disable_auto_compactions = true;
     options.write_buffer_size = size_t{32} << 20;
     options.level_compaction_dynamic_level_bytes = false;
-    options.rate_limiter = nullptr;
+    options.rate_limiter = WritePacer::make_rate_limiter(int64_t{1} << 30);
     rocksdb::DB* opened_database = nullptr;
     throw_on_failure(rocksdb::DB::Open(options, directory.get_path(), &opened_database), "open");
     database.reset(opened_database);
@@ -131,6 +134,25 @@ TEST_F(FileUnlinkingTest, KeepsEachPieceOfADividedTombstone) {
   write_tables(/*is_patch=*/true);
   const Sequence previous_sequence = erase_table_under_snapshot(/*file_size=*/1);
   ASSERT_TRUE(unlink_erased_files(*database, inner_range, previous_sequence).ok());
+  expect_only_the_other_tables();
+}
+
+// A cancelled compaction frees nothing, so only unlinking can shrink the table here.
+TEST_F(FileUnlinkingTest, ReopenedReclaimerUnlinksOnlyErasedRanges) {
+  write_tables(/*is_patch=*/true);
+  const uint64_t table_size = measure_table();
+  WritePacer pacer(*database, nullptr);
+  rocksdb::WriteBatch batch;
+  throw_on_failure(batch.DeleteRange(range.begin, range.end), "write");
+  RangeReclaimer(*database, pacer, 1024)
+      .save_ranges(std::array{range}, database->GetLatestSequenceNumber(),
+                   std::array{make_prefix_range("a")}, batch);
+  throw_on_failure(database->Write({}, &batch), "write");
+  database->DisableManualCompaction();
+  {
+    const RangeReclaimer reclaimer(*database, pacer, 1024);
+    EXPECT_TRUE(wait_until([&] { return measure_table() < table_size / 3; }));
+  }
   expect_only_the_other_tables();
 }
 
