@@ -47,11 +47,17 @@ On a standby with 3 GB of rows, at a load average over 100, one run each:
 | 8 MiB of zeros in a file of 135 MB | 8.3 MB | 0.33 s | 1.5 s more, 1.2 s of it to close |
 | A file of 135 MB deleted | 133 MB | 0.25 s | 2.8 s more, 2.2 s of it to close |
 
+With 1.15 GB at a load average of 80, the node was closed for 0.56 s (8 MiB of zeros) and 0.65 s (a deleted file of
+67 MB), of which 0.2 s was the shutdown. In the first case it had already refused sessions for 2.3 s while it located the
+damage, probably in the direct reads of a busy disk. No outage would need the online installation above.
+
 ## What the randomized tests found
 
 - RocksDB parses the properties block before it verifies the checksum, and "properties unsorted" names no file. The
   parity file's checksum of the footer, which identifies the file then, now covers the last 4 KiB.
 - A table file that was truncated while open aborted the process, in an assertion of RocksDB's readahead.
+- `test_random_damage` (bad blocks on all nodes, with kills during repairs, an index build and after an upgrade) found
+  no fault of the server. Its first form passed without any repair by key range, so it now asserts one.
 - With `scale_divisor`, the scaled write rate made the tests take 30-60 s per seed, hence `scales_rates`.
 
 ## What a review found
