@@ -41,7 +41,7 @@ follower and seeds. The first policy failed 226 of 1,000 seeds, although the six
 
 One of 50,000 seeds then still failed (4462). A reservation did not shorten the credit until the next measurement, so
 406 MiB of WAL were admitted into space that had just been promised. With that fixed, 100,000 seeds pass. The model's
-reseed has become a large transaction, because a real reseed takes no WAL and reserves nothing. CI runs 1,000. Each of seven planted misuses of the policy fails 35 to 448 of those.
+reseed has become a large transaction, because a real reseed takes no WAL. CI runs 1,000. Each of seven planted misuses of the policy fails 35 to 448 of those.
 
 The integration test of retained values found what the model lacked. A compaction of 93 MB ran into a disk with 70 MB
 beside 152 MB of an abandoned slot's WAL. After that error RocksDB starts no compaction whose inputs exceed the free
@@ -83,6 +83,17 @@ failed in only one of two earlier runs, so one success is weak evidence.
 
 **A backup's hold** was first revoked at once. In 2 of 10 runs its test's filler then took the freed space too, while
 it was still filling the disk. A shortage must now last 1.5 s, which also spares a long backup a brief dip.
+
+## Seeds
+
+A seed first only checked the space, so a compaction of the store that it replaces could take that. Seeds and repairs
+now reserve, and a compaction that does not fit beside them waits. The source had a second rule of its own, which ended a
+transfer once its unsent WAL exceeded the free space, also if it was about to finish. Now only the policy revokes a hold,
+after its 1.5 s, and the sender ends when that WAL is gone.
+
+A random fault history found 53100 for a schema change beside an abandoned slot. The refusal is step 3 of the policy,
+and stays: letting the slot yield first would let any oversized statement destroy it. But the reservation's message,
+unlike a spill's, did not say what had been refused, so neither a user nor the checker could tell it from a full disk.
 
 ## At full size
 

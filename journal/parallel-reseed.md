@@ -17,7 +17,9 @@ Nodes' files differ, so several sources at once need rows, as in a repair (block
 - System keys must come from one node anyway.
 
 What is lost: a source that is gone for good costs the download so far. The recipient waits for it as long as that
-download would take again at 500 MB/s, so a restart of the source costs only the files that it has compacted.
+download would take again at 500 MB/s, so a restart of the source costs only the files that it has compacted. The next
+source's files of the same name and fingerprint are kept too, which nodes share after a reseed or restore. Completing a
+lost source's store by key ranges was rejected on paper: a repair is limited to 4 GiB, at a tenth of a reseed's rate.
 
 ## Measurements
 

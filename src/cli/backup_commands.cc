@@ -4,16 +4,17 @@
 
 #include <algorithm>
 
+#include "cli/backup_download.h"
 #include "cli/backup_manifest.h"
 #include "cli/directory_guards.h"
-#include "cli/progress_bar.h"
 #include "cli/restore_commands.h"
 #include "cli/sql_connection.h"
-#include "common/checksum.h"
 #include "common/log.h"
+#include "common/mutex.h"
 #include "node/backup_label.h"
 #include "node/directory.h"
 #include "node/node.h"
+#include "replication/file_threads.h"
 #include "replication/reseed.h"
 #include "storage/verification.h"
 
@@ -21,35 +22,6 @@ namespace walshift::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-// Returns the end of the backup's WAL.
-Lsn download_seed(SqlConnection& connection, const Path& directory) {
-  uint64_t checksum = 0;
-  std::optional<ProgressBar> progress_bar;
-  const auto read_frame = [&] {
-    const std::optional<std::string_view> message = connection.read_copy_data();
-    if (!message) {
-      throw Error(sql_state::kProtocolViolation, "the server ended the backup early");
-    }
-    const std::string_view frame = message->substr(1);
-    checksum = compute_checksum(frame, checksum);
-    if (progress_bar) {
-      progress_bar->add_bytes(frame.size());
-    } else {
-      progress_bar.emplace(replication::estimate_seed_size(frame));
-    }
-    return frame;
-  };
-  const Lsn end_lsn =
-      replication::receive_seed({.read_frame = read_frame}, directory, [](const wal::Wal&) {
-      }).end_lsn;
-  const std::string expected_checksum = std::to_string(checksum);
-  if (read_frame() != expected_checksum || connection.read_copy_data()) {
-    throw Error(sql_state::kDataCorrupted, "the backup was corrupted in transit");
-  }
-  replication::install_seed(directory);
-  return end_lsn;
-}
 
 // Opens a copy of a node's files, which removes what a crash left unfinished. Returns the end of
 // its WAL, and throws unless a restore could replay up to there.
@@ -73,13 +45,13 @@ Lsn copy_stopped_node(const Path& node_directory, const Path& output_directory) 
   const node::Control control = node::read_control(node_directory).value();
   node::write_control(output_directory, control);
   for (const auto get_directory : {node::get_store_directory, node::get_wal_directory}) {
-    fs::copy(get_directory(node_directory), get_directory(output_directory),
-             fs::copy_options::recursive);
+    copy_directory(get_directory(node_directory), {get_directory(output_directory)});
   }
   const Lsn end_lsn = recover_copy(output_directory, control.checkpoint.redo_lsn);
-  for (const auto& [relative_path, size] : replication::list_file_sizes(output_directory)) {
-    storage::verify_store_file(output_directory / relative_path);
-  }
+  replication::visit_files_in_parallel(
+      replication::list_file_sizes(output_directory), [&](const Path& relative_path, uint64_t) {
+        storage::verify_store_file(output_directory / relative_path);
+      });
   node::label_backup(output_directory, {});
   return end_lsn;
 }
@@ -89,36 +61,25 @@ class PreviousBackup {
  public:
   // Reads the files, so that a damaged one is copied again. An empty `directory` has none.
   explicit PreviousBackup(Path directory) : directory_(std::move(directory)) {
-    for (const auto& [relative_path, entry] :
-         directory_.empty() ? Manifest() : read_manifest(directory_)) {
+    if (directory_.empty()) {
+      return;
+    }
+    Mutex mutex;
+    const auto add_file = [&](const Path& relative_path, const ManifestEntry& entry) {
       const Path path = directory_ / relative_path;
       if (!fs::exists(path) || compute_manifest_entry(path) != entry) {
         log_warning("the previous backup is damaged: cannot reuse \"{}\"", path.native());
       } else if (const auto fingerprint =
                      node::compute_file_fingerprint(directory_, relative_path)) {
+        const LockGuard guard(mutex);
         entries_[relative_path] = entry;
         fingerprints_.push_back(*fingerprint);
       }
-    }
+    };
+    replication::visit_files_in_parallel(read_manifest(directory_), add_file);
   }
 
-  // Asks the node for the files that this backup lacks.
-  void request_files(SqlConnection& connection) const {
-    const std::string command =
-        fingerprints_.empty()
-            ? "WALSHIFT_BACKUP"
-            : fmt::format("WALSHIFT_BACKUP (known_files '{}')", fmt::join(fingerprints_, ","));
-    try {
-      connection.execute_query(command.c_str());
-    } catch (const Error& error) {
-      if (error.get_message().starts_with("syntax error at or near \"(known_files\"")) {
-        throw Error(sql_state::kFeatureNotSupported,
-                    "the node runs a release without incremental backups")
-            .with_hint("Upgrade it, or omit --previous-backup.");
-      }
-      throw;
-    }
-  }
+  const std::vector<uint64_t>& get_fingerprints() const { return fingerprints_; }
 
   // Throws before the download what link_omitted_files would throw after it.
   void check_hard_links(const Path& output_directory) const {
@@ -159,11 +120,6 @@ class PreviousBackup {
   std::vector<uint64_t> fingerprints_;
 };
 
-struct BackupContents {
-  Lsn end_lsn = kInvalidLsn;
-  Manifest linked_entries;
-};
-
 void check_output_directory(const Path& directory) {
   if (fs::exists(directory) && !(fs::is_directory(directory) && fs::is_empty(directory))) {
     throw Error(sql_state::kDuplicateObject, "--output-directory \"{}\" is not an empty directory",
@@ -187,7 +143,7 @@ BackupContents write_backup(const Path& output_directory,
     }
   };
   BackupContents contents = write_files();
-  write_manifest(output_directory, contents.linked_entries);
+  write_manifest(output_directory, contents.known_entries);
   std::move(output_remover).Cancel();
   return contents;
 }
@@ -204,13 +160,15 @@ void create_backup(const std::string& dsn, const Path& output_directory,
                    const Path& previous_directory) {
   check_output_directory(output_directory);
   const PreviousBackup previous(previous_directory);
-  SqlConnection connection(dsn, /*is_replication=*/true);
-  connection.execute_query("SET statement_timeout = 0");
+  SqlConnection connection = connect_for_backup(dsn);
+  size_t linked_count = 0;
   const BackupContents contents = write_backup(output_directory, [&] {
     previous.check_hard_links(output_directory);
-    previous.request_files(connection);
-    BackupContents copy{download_seed(connection, output_directory),
-                        previous.link_omitted_files(output_directory)};
+    BackupContents copy =
+        download_backup(connection, dsn, previous.get_fingerprints(), output_directory);
+    Manifest linked_entries = previous.link_omitted_files(output_directory);
+    linked_count = linked_entries.size();
+    copy.known_entries.merge(linked_entries);
     node::check_recovery_files(output_directory);
     return copy;
   });
@@ -218,7 +176,7 @@ void create_backup(const std::string& dsn, const Path& output_directory,
              format_end_lsn(output_directory, contents));
   if (!previous_directory.empty()) {
     fmt::print("It shares {} files with \"{}\", and remains complete without that backup.\n",
-               contents.linked_entries.size(), previous_directory.native());
+               linked_count, previous_directory.native());
   }
 }
 

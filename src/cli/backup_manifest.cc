@@ -1,8 +1,13 @@
 #include "cli/backup_manifest.h"
 
+#include <algorithm>
+#include <list>
+
 #include "cli/progress_bar.h"
 #include "common/checksum.h"
+#include "common/mutex.h"
 #include "node/directory.h"
+#include "replication/file_threads.h"
 #include "replication/reseed.h"
 
 namespace walshift::cli {
@@ -47,31 +52,47 @@ uint64_t check_file_sizes(const Path& directory, const Manifest& manifest) {
   return total_size;
 }
 
-void read_backup_files(const Path& backup_directory, const std::optional<Path>& output_directory) {
+// Reads the file once, and writes it durably under each of `output_directories`.
+ManifestEntry copy_file(const Path& directory, const Path& relative_path,
+                        const std::vector<Path>& output_directories,
+                        const std::function<void(size_t size)>& on_progress) {
+  std::list<File> outputs;
+  for (const Path& output_directory : output_directories) {
+    create_directories_durably((output_directory / relative_path).parent_path());
+    outputs.emplace_back(output_directory / relative_path, File::Mode::kOverwrite);
+  }
+  const ManifestEntry entry =
+      scan_file(directory / relative_path, [&](uint64_t offset, std::string_view chunk) {
+        for (File& output : outputs) {
+          output.write_at(offset, chunk);
+          output.start_writeback(offset, chunk.size());
+        }
+        on_progress(chunk.size());
+      });
+  std::ranges::for_each(outputs, &File::sync);
+  for (const Path& output_directory : output_directories) {
+    sync_directory((output_directory / relative_path).parent_path());
+  }
+  return entry;
+}
+
+bool is_store_file(const Path& relative_path) {
+  return *relative_path.begin() == node::get_store_directory({});
+}
+
+// Copies the row store into `store_outputs`, and the other files into `other_outputs`.
+void read_backup_files(const Path& backup_directory, const std::vector<Path>& store_outputs,
+                       const std::vector<Path>& other_outputs) {
   const Manifest manifest = read_manifest(backup_directory);
   ProgressBar progress_bar(check_file_sizes(backup_directory, manifest));
-  for (const auto& [relative_path, entry] : manifest) {
-    const Path source_path = backup_directory / relative_path;
-    const Path target_path = output_directory.value_or("") / relative_path;
-    std::optional<File> target;
-    if (output_directory) {
-      fs::create_directories(target_path.parent_path());
-      target.emplace(target_path, File::Mode::kOverwrite);
-    }
-    const auto consume_chunk = [&](uint64_t offset, std::string_view chunk) {
-      if (target) {
-        target->write_at(offset, chunk);
-      }
-      progress_bar.add_bytes(chunk.size());
-    };
-    if (scan_file(source_path, consume_chunk) != entry) {
-      throw make_damage_error(source_path, "has a wrong checksum");
-    }
-    if (target) {
-      target->sync();
-      sync_directory(target_path.parent_path());
-    }
-  }
+  replication::visit_files_in_parallel(
+      manifest, [&](const Path& relative_path, const ManifestEntry& entry) {
+        if (copy_file(backup_directory, relative_path,
+                      is_store_file(relative_path) ? store_outputs : other_outputs,
+                      std::bind_front(&ProgressBar::add_bytes, &progress_bar)) != entry) {
+          throw make_damage_error(backup_directory / relative_path, "has a wrong checksum");
+        }
+      });
 }
 
 }  // namespace
@@ -81,9 +102,9 @@ ManifestEntry compute_manifest_entry(const Path& path) {
 }
 
 void write_manifest(const Path& directory, const Manifest& known_entries) {
-  std::string payload;
-  ByteWriter writer(payload);
-  for (const auto& [relative_path, size] : replication::list_file_sizes(directory)) {
+  Manifest manifest;
+  Mutex mutex;
+  const auto add_file = [&](const Path& relative_path, uint64_t) {
     // The manifest states that the backup is complete, so the files must be durable first.
     const Path path = directory / relative_path;
     File(path, File::Mode::kRead).sync();
@@ -91,6 +112,13 @@ void write_manifest(const Path& directory, const Manifest& known_entries) {
     const ManifestEntry entry = known_entries.contains(relative_path)
                                     ? known_entries.at(relative_path)
                                     : compute_manifest_entry(path);
+    const LockGuard guard(mutex);
+    manifest[relative_path] = entry;
+  };
+  replication::visit_files_in_parallel(replication::list_file_sizes(directory), add_file);
+  std::string payload;
+  ByteWriter writer(payload);
+  for (const auto& [relative_path, entry] : manifest) {
     writer.write_string(relative_path.native());
     writer.write_varint(entry.size);
     writer.write_fixed(entry.checksum);
@@ -118,7 +146,7 @@ void verify_backup_metadata(const Path& backup_directory) {
   const Manifest manifest = read_manifest(backup_directory);
   check_file_sizes(backup_directory, manifest);
   for (const auto& [relative_path, entry] : manifest) {
-    if (relative_path.parent_path() != node::get_store_directory({}) &&
+    if (!is_store_file(relative_path) &&
         compute_manifest_entry(backup_directory / relative_path) != entry) {
       throw make_damage_error(backup_directory / relative_path, "has a wrong checksum");
     }
@@ -126,11 +154,21 @@ void verify_backup_metadata(const Path& backup_directory) {
 }
 
 void verify_backup_files(const Path& backup_directory) {
-  read_backup_files(backup_directory, std::nullopt);
+  read_backup_files(backup_directory, {}, {});
 }
 
-void copy_backup_files(const Path& backup_directory, const Path& output_directory) {
-  read_backup_files(backup_directory, output_directory);
+void copy_backup_files(const Path& backup_directory, const Path& output_directory,
+                       const std::vector<Path>& store_directories) {
+  std::vector<Path> all_directories = store_directories;
+  all_directories.push_back(output_directory);
+  read_backup_files(backup_directory, all_directories, {output_directory});
+}
+
+void copy_directory(const Path& directory, const std::vector<Path>& output_directories) {
+  replication::visit_files_in_parallel(
+      replication::list_file_sizes(directory), [&](const Path& relative_path, uint64_t) {
+        copy_file(directory, relative_path, output_directories, [](size_t) {});
+      });
 }
 
 void remove_contents(const Path& directory) {

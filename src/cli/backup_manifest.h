@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "common/file.h"
 
@@ -27,10 +28,14 @@ void write_manifest(const Path& directory, const Manifest& known_entries);
 Manifest read_manifest(const Path& directory);
 
 // These throw XX001 for a missing or damaged file. The first does not read the row store. The copy
-// is durable.
+// is durable. `store_directories` get only the row store, from the same read.
 void verify_backup_metadata(const Path& backup_directory);
 void verify_backup_files(const Path& backup_directory);
-void copy_backup_files(const Path& backup_directory, const Path& output_directory);
+void copy_backup_files(const Path& backup_directory, const Path& output_directory,
+                       const std::vector<Path>& store_directories);
+
+// Copies the files under `directory` durably into each of `output_directories`.
+void copy_directory(const Path& directory, const std::vector<Path>& output_directories);
 
 // Ignores errors, because it runs while another one is being reported.
 void remove_contents(const Path& directory);

@@ -13,6 +13,7 @@ ProgressBar::ProgressBar(uint64_t total_size)
 ProgressBar::~ProgressBar() { print_bar(/*is_last=*/true); }
 
 void ProgressBar::add_bytes(uint64_t size) {
+  const LockGuard guard(mutex_);
   copied_size_ += size;
   if (const TimePoint now = get_monotonic_time();
       now - printed_at_ > (is_terminal_ ? 100ms : 10s)) {

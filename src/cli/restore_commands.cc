@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ranges>
+
 #include "cli/backup_manifest.h"
 #include "cli/directory_guards.h"
 #include "common/arithmetic.h"
@@ -91,9 +93,11 @@ class WalContinuation {
 };
 
 // Writes the backup and the archived WAL into `directory`, and describes their end.
-std::string restore_files(const RestoreSource& source, const Path& directory) {
+// `store_directories` get only the row store.
+std::string restore_files(const RestoreSource& source, const Path& directory,
+                          const std::vector<Path>& store_directories = {}) {
   WalContinuation continuation(source);
-  copy_backup_files(source.backup_directory, directory);
+  copy_backup_files(source.backup_directory, directory, store_directories);
   fs::remove(node::get_backup_label_path(directory));
   node::check_recovery_files(directory);
   wal::Wal wal({.directory = node::get_wal_directory(directory),
@@ -109,7 +113,8 @@ std::string restore_files(const RestoreSource& source, const Path& directory) {
 }
 
 // Turns the copy in the first node's directory into the first primary of the cluster of `nodes`.
-void initialize_first_primary(std::vector<NodeLayout> nodes) {
+// Returns its term.
+Term initialize_first_primary(std::vector<NodeLayout>& nodes) {
   const server::Configuration& first = nodes.front().configuration;
   const node::Checkpoint checkpoint = node::read_control(first.data_directory).value().checkpoint;
   wal::Wal wal({.directory = node::get_wal_directory(first.data_directory),
@@ -144,9 +149,26 @@ void initialize_first_primary(std::vector<NodeLayout> nodes) {
   replication::CommitFile(first.data_directory, wal).save_lsn(wal.get_flush_position().lsn);
 
   node::write_control(first.data_directory, {first.system_identifier, node_id, checkpoint});
-  // The other nodes are empty, so they cannot vote until they have copied the data.
+  // The other nodes cannot vote until they have caught up with a primary.
   replication::save_vote_file(first.data_directory,
                               {.term = term, .is_recovering = false, .is_primary_forced = true});
+  return term;
+}
+
+// Gives the first node's WAL to the others, which have its row store.
+void initialize_standbys(const std::vector<NodeLayout>& nodes, Term term) {
+  const Path& first_directory = nodes.front().configuration.data_directory;
+  node::Control control = node::read_control(first_directory).value();
+  std::vector<Path> wal_directories;
+  for (const NodeLayout& node : nodes | std::views::drop(1)) {
+    const server::Configuration& configuration = node.configuration;
+    wal_directories.push_back(node::get_wal_directory(configuration.data_directory));
+    control.node_id = server::get_member(configuration, configuration.node_name).id;
+    node::write_control(configuration.data_directory, control);
+    replication::save_vote_file(configuration.data_directory,
+                                {.term = term, .is_recovering = true});
+  }
+  copy_directory(node::get_wal_directory(first_directory), wal_directories);
 }
 
 // A node that its own WAL names as the only voter elects itself, without asking its peers.
@@ -201,10 +223,19 @@ void restore_backup(const RestoreSource& source, const Path& data_directory,
   check_no_clusters(staging_directory);
   const absl::Cleanup staging_remover = [&] { remove_contents(staging_directory); };
   create_missing_clusters(staging_directory, options);
-  const std::vector<NodeLayout> nodes = load_nodes(staging_directory);
+  std::vector<NodeLayout> nodes = load_nodes(staging_directory);
   const server::Configuration& first = nodes.front().configuration;
-  const std::string end = restore_files(source, first.data_directory);
-  initialize_first_primary(nodes);
+  // Nodes on other hosts copy the data from the first one when they start.
+  std::vector<Path> standby_directories;
+  for (const NodeLayout& node :
+       nodes | std::views::drop(options.hosts.empty() ? 1 : nodes.size())) {
+    standby_directories.push_back(node.configuration.data_directory);
+  }
+  const std::string end = restore_files(source, first.data_directory, standby_directories);
+  const Term term = initialize_first_primary(nodes);
+  if (!standby_directories.empty()) {
+    initialize_standbys(nodes, term);
+  }
   for (const NodeLayout& node : nodes) {
     node::write_initialization_marker(
         node::get_initialization_marker_path(node.configuration_path));

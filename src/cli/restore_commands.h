@@ -18,8 +18,8 @@ archive::LogEnd read_backup_end(const Path& backup_directory);
 // Throws whatever a restore from `source` would, and writes nothing.
 void verify_backup(const RestoreSource& source);
 
-// Creates a stopped cluster whose first node has the data. `data_directory` must have no cluster,
-// and has none after a failure.
+// Creates a stopped cluster. All nodes get the data, or with `options.hosts` the first.
+// `data_directory` must have no cluster, and has none after a failure.
 void restore_backup(const RestoreSource& source, const Path& data_directory,
                     const ClusterOptions& options);
 

@@ -80,4 +80,14 @@ std::optional<std::string_view> SqlConnection::read_copy_data() {
   return std::nullopt;
 }
 
+void SqlConnection::write_copy_data(std::string_view data) {
+  if (PQputCopyData(connection_.get(), data.data(), static_cast<int>(data.size())) != 1 ||
+      PQflush(connection_.get()) != 0) {
+    const Error error = make_connection_error(connection_.get());
+    while (read_copy_data()) {  // Throws the server's error, if it has sent one.
+    }
+    throw Error(error);
+  }
+}
+
 }  // namespace walshift::cli

@@ -19,9 +19,12 @@ class SqlConnection {
 
   Rows execute_query(const char* query, const std::vector<std::string>& parameters = {});
 
-  // Returns the next message of a query that started a COPY OUT, which is valid until the next
-  // call, or nullopt after the last one.
+  // Returns the next message of a query that started a COPY OUT or BOTH, which is valid until the
+  // next call, or nullopt after the last one.
   std::optional<std::string_view> read_copy_data();
+
+  // Sends a message of a COPY BOTH.
+  void write_copy_data(std::string_view data);
 
  private:
   std::unique_ptr<pg_conn, void (*)(pg_conn*)> connection_;

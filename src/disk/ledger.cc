@@ -55,12 +55,20 @@ Decision Ledger::measure_disk(Duration max_age, Lsn demanded_lsn) {
   return decision;
 }
 
+uint64_t Ledger::measure_usable_size(Use use) {
+  update_decision();
+  const LockGuard lock(mutex_);
+  return policy_.get_usable_size(use);
+}
+
 Reservation Ledger::reserve_space(Use use, uint64_t size) {
   update_decision();
   const LockGuard lock(mutex_);
-  if (const uint64_t usable_size = policy_.get_usable_size(); size > usable_size) {
-    throw Error(sql_state::kDiskFull, "not enough disk space: {} bytes are needed, and {} usable",
-                size, usable_size)
+  if (const uint64_t usable_size = policy_.get_usable_size(use); size > usable_size) {
+    throw Error(sql_state::kDiskFull,
+                "not enough disk space for {}: {} bytes are needed, and {} usable",
+                use == Use::kSeed ? "a seed or repair" : "a large transaction or index build", size,
+                usable_size)
         .with_hint("Free disk space.");
   }
   return {*this, policy_.add_reservation(use, size)};

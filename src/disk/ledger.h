@@ -69,9 +69,9 @@ class Ledger {
 
   // Measures the disk. Blocks the thread, as do the next three.
   Decision update_decision() { return measure_disk(0s, kInvalidLsn); }
-  uint64_t measure_usable_size() { return update_decision().usable_size; }
+  uint64_t measure_usable_size(Use use = Use::kTransaction);
 
-  // Throws 53100 unless `size` bytes are usable.
+  // Throws 53100 unless `size` bytes are usable. `use` is kTransaction or kSeed.
   Reservation reserve_space(Use use, uint64_t size);
 
   // Waits until the compaction may start, or `is_cancelled` is set.

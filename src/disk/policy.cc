@@ -44,11 +44,12 @@ Lsn convert_to_credit(const Usage& usage, uint64_t free_size) {
 uint64_t Space::get_reserve_size() const { return std::min(kMaxReserveSize, capacity / 10); }
 
 std::array<Account, kUseCount + 1> list_accounts(const Decision& decision) {
-  const auto& [wal_size, transaction_size, compaction_size] = decision.reserved_sizes;
+  const auto& [wal_size, transaction_size, compaction_size, seed_size] = decision.reserved_sizes;
   return {{{"wal", wal_size},
            {"checkpoint", decision.checkpoint_size},
            {"compaction", compaction_size},
-           {"transaction", transaction_size}}};
+           {"transaction", transaction_size},
+           {"seed", seed_size}}};
 }
 
 const Decision& Policy::update_decision(Space space, const Usage& usage, TimePoint now,
@@ -70,6 +71,13 @@ const Decision& Policy::update_decision(Space space, const Usage& usage, TimePoi
       std::min(sum_compaction_outputs() + sum_replaced_inputs(), reserve_size / 2);
   const uint64_t settled_size = usage.has_failed_write ? 0 : space.available_size + borrowed_size;
   decide_shortage(settled_size);
+  if (previous.shortage_size == 0 || decision_.shortage_size == 0) {
+    shortage_start_time_ = now;
+  }
+  decision_.shortage_duration = now - shortage_start_time_;
+  if (decision_.shortage_duration >= kRevocationDelay) {
+    decision_.min_seed_lsn = decision_.min_retained_lsn;
+  }
   decide_peer_retention(settled_size);
   decide_replay_pause();
   decide_credits(update_wal_release(previous, now), demanded_lsn);
@@ -147,9 +155,9 @@ void Policy::decide_credits(bool is_wal_released, Lsn demanded_lsn) {
   const uint64_t unwritten_size = sum_unwritten_sizes(Use::kCompaction);
   const uint64_t compaction_size =
       std::max(subtract_saturating(usage.next_compaction_size, output_size), unwritten_size);
-  const uint64_t free_size = subtract_saturating(
-      decision_.space.available_size,
-      decision_.checkpoint_size + compaction_size + sum_unwritten_sizes(Use::kTransaction));
+  const uint64_t free_size =
+      subtract_saturating(decision_.space.available_size,
+                          decision_.checkpoint_size + compaction_size + sum_unwritten_copies());
   const uint64_t bulk_size = subtract_saturating(free_size, reserve_size);
   const bool can_checkpoint_release =
       decision_.can_take_checkpoint && usage.redo_segment_end_lsn <= usage.replayable_lsn;
@@ -186,8 +194,15 @@ bool Policy::update_wal_release(const Decision& previous, TimePoint now) {
   return now < release_deadline_;
 }
 
-uint64_t Policy::get_usable_size() const {
-  return subtract_saturating(spare_size_, sum_unwritten_sizes(Use::kTransaction));
+uint64_t Policy::get_usable_size(Use use) const {
+  if (use != Use::kSeed) {
+    return subtract_saturating(spare_size_, sum_unwritten_copies());
+  }
+  // A damaged node has no other way to recover, so it may use the reserve, except the quarter that
+  // the WAL needs. Compactions do not count: they return their space, and new ones wait.
+  const Space& space = decision_.space;
+  return subtract_saturating(space.available_size,
+                             (space.get_reserve_size() / 4) + sum_unwritten_copies());
 }
 
 bool Policy::can_write_wal(WalClass wal_class, Lsn start_lsn, uint64_t size,
@@ -216,10 +231,12 @@ bool Policy::try_start_compaction(ReservationId id) {
   const uint64_t reserve_size = decision_.space.get_reserve_size();
   const uint64_t free_size =
       subtract_saturating(decision_.space.available_size + sum_compaction_outputs(),
-                          sum_admitted_writes() + sum_unwritten_sizes(Use::kTransaction));
+                          sum_admitted_writes() + sum_unwritten_copies());
   if (is_first) {
-    const bool is_space_returning =
-        decision_.commit_credit.is_space_returning || !replaced_inputs_.empty();
+    // A seed ends with a reopening, which cancels the compaction.
+    const bool is_space_returning = decision_.commit_credit.is_space_returning ||
+                                    !replaced_inputs_.empty() ||
+                                    sum_unwritten_sizes(Use::kSeed) > 0;
     entry.is_started = entry.size + (reserve_size / 2) <= free_size ||
                        (id <= measured_id_ && !is_space_returning) ||
                        decision_.usage.is_compaction_overdue;
@@ -232,7 +249,7 @@ bool Policy::try_start_compaction(ReservationId id) {
 
 Policy::ReservationId Policy::add_reservation(Use use, uint64_t size) {
   // Until the next measurement, the credit for WAL would promise the same space.
-  if (use == Use::kTransaction) {
+  if (use == Use::kTransaction || use == Use::kSeed) {
     for (Credit* credit : {&decision_.bulk_credit, &decision_.commit_credit}) {
       credit->end_lsn = subtract_saturating(credit->end_lsn, convert_to_wal_size(size));
     }
@@ -268,6 +285,10 @@ uint64_t Policy::sum_unwritten_sizes(Use use) const {
     }
   }
   return size;
+}
+
+uint64_t Policy::sum_unwritten_copies() const {
+  return sum_unwritten_sizes(Use::kTransaction) + sum_unwritten_sizes(Use::kSeed);
 }
 
 // Admitted WAL is written twice, like the WAL that replay has yet to apply.

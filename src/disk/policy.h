@@ -50,8 +50,9 @@ enum class Use : uint8_t {
   kWal,          // Of an admitted bulk write, until its append.
   kTransaction,  // The copy that replay makes of a large transaction's staged rows.
   kCompaction,
+  kSeed,  // The download of a reseed, or of a repair by key range.
 };
-inline constexpr size_t kUseCount = 3;
+inline constexpr size_t kUseCount = 4;
 
 enum class WalClass : uint8_t {
   kBulk,    // Bulk writes, and a standby's backlog for which no commit waits.
@@ -84,7 +85,9 @@ struct Decision {
   Lsn granted_lsn = kMaxLsn;           // What a standby reports as its credit for bulk WAL.
   uint64_t usable_size = 0;            // For spills and large transactions.
   uint64_t shortage_size = 0;          // What the holders of WAL and values must release.
-  Lsn min_retained_lsn = kInvalidLsn;  // Slots and seeds lose the WAL before it.
+  Duration shortage_duration{};        // For which shortage_size has been above zero.
+  Lsn min_retained_lsn = kInvalidLsn;  // Slots lose the WAL before it.
+  Lsn min_seed_lsn = kInvalidLsn;      // Likewise, the seeds and backups that this node sends.
   Credit commit_credit;
   bool refuses_writes = false;
   bool can_take_checkpoint = true;
@@ -107,14 +110,16 @@ class Policy {
 
   // Holders of WAL count as releasing it for this long after their last progress.
   static constexpr Duration kReleaseTimeout = 5s;
+  // A backup or seed can be hours of work, which a shorter shortage does not discard.
+  static constexpr Duration kRevocationDelay = 1500ms;
 
   // `demanded_lsn` is the end of the bulk or commit WAL that waits for credit, if any.
   const Decision& update_decision(Space space, const Usage& usage, TimePoint now,
                                   Lsn demanded_lsn = kInvalidLsn);
   const Decision& get_decision() const { return decision_; }
 
-  // Returns Decision::usable_size, after the reservations and releases since that decision.
-  uint64_t get_usable_size() const;
+  // Returns what `use` can reserve, after the reservations and releases since the last decision.
+  uint64_t get_usable_size(Use use = Use::kTransaction) const;
 
   // Returns whether the WAL from `start_lsn`, which excludes reserved WAL, may grow by `size`.
   // `is_measured` says that the decision is new, so that the write may exceed its credit.
@@ -138,6 +143,7 @@ class Policy {
   };
 
   uint64_t sum_unwritten_sizes(Use use) const;
+  uint64_t sum_unwritten_copies() const;
   uint64_t sum_admitted_writes() const;
   uint64_t sum_compaction_outputs() const;
   uint64_t sum_replaced_inputs() const;
@@ -157,6 +163,7 @@ class Policy {
   // The sizes of finished compactions' inputs, by the time until which their deletion may last.
   std::multimap<TimePoint, uint64_t> replaced_inputs_;
   TimePoint release_deadline_;
+  TimePoint shortage_start_time_;
 };
 
 }  // namespace walshift::disk

@@ -15,8 +15,6 @@ namespace walshift::node {
 // The second applies while the WAL grows, because the primary waits for a standby's new credit.
 constexpr Duration kIdleCheckInterval = 200ms;
 constexpr Duration kActiveCheckInterval = 50ms;
-// A backup or seed can be hours of work, which a brief shortage should not discard.
-constexpr Duration kRevocationDelay = 1500ms;
 constexpr Duration kReportInterval = 1s;
 
 DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::Store& store,
@@ -41,7 +39,6 @@ DiskMonitor::~DiskMonitor() {
 void DiskMonitor::run_checks() {
   bool has_recovered = false;
   TimePoint report_deadline;
-  TimePoint revocation_time = kNoDeadline;
   Lsn flush_lsn = kInvalidLsn;
   while (true) {
     if (get_monotonic_time() >= report_deadline) {
@@ -51,12 +48,6 @@ void DiskMonitor::run_checks() {
     const replication::Status status = node_.get_replicator().get_status();
     update_peer_limits(status);
     const disk::Decision decision = node_.get_disk_ledger().update_decision();
-    revocation_time = decision.shortage_size == 0
-                          ? kNoDeadline
-                          : std::min(revocation_time, make_deadline(kRevocationDelay));
-    if (get_monotonic_time() >= revocation_time) {
-      node_.get_wal().get_retention().revoke_holds(decision.min_retained_lsn);
-    }
     limit_retention(decision, status);
     limit_writes(decision);
     // An elected node must finish its replay before it is writable.
@@ -119,6 +110,10 @@ void DiskMonitor::limit_retention(const disk::Decision& decision,
       std::min(decision.peer_keep_size, max_peer_wal_keep_size_.load()), disk::kMinPeerKeepSize));
   node_.get_archiver().update_retention(status, decision.archive_keep_size);
   node_.get_archiver().update_commit_times(status);
+  if (const size_t count = wal.get_retention().revoke_holds(decision.min_seed_lsn); count > 0) {
+    log_warning("disk space has been short for {} ms; {} backups or seeds lose their WAL",
+                decision.shortage_duration / 1ms, count);
+  }
   if (decision.should_remove_wal) {
     wal.remove_unretained_segments();
   }

@@ -460,18 +460,13 @@ std::optional<uint64_t> Node::compute_fingerprint(const Path& directory,
                                              : std::nullopt;
 }
 
-bool Node::prepare_seed_space(uint64_t size, bool can_discard) {
-  // Unlike other work, a seed may use the reserve, except the part that the WAL needs.
-  const auto measure_usable_size = [this] {
-    const disk::Space space = get_disk_space(options_.directory);
-    return subtract_saturating(space.available_size, space.get_reserve_size() / 4);
-  };
-  if (size > measure_usable_size() && can_discard) {
+std::optional<disk::Reservation> Node::reserve_seed_space(uint64_t size, bool can_discard) {
+  if (size > disk_ledger_->measure_usable_size(disk::Use::kSeed) && can_discard) {
     remove_quarantined_stores(options_.directory);
   }
-  const uint64_t usable_size = measure_usable_size();
+  const uint64_t usable_size = disk_ledger_->measure_usable_size(disk::Use::kSeed);
   if (size <= usable_size) {
-    return true;
+    return disk_ledger_->reserve_space(disk::Use::kSeed, size);
   }
   uint64_t store_size = 0;
   for (const auto& [path, file_size] : replication::list_file_sizes(store_->get_directory())) {
@@ -483,7 +478,7 @@ bool Node::prepare_seed_space(uint64_t size, bool can_discard) {
         "a seed needs {} bytes, but the disk of \"{}\" has {} usable bytes and a row store of {}",
         size, options_.directory.native(), usable_size, store_size);
   }
-  return false;
+  return std::nullopt;
 }
 
 void Node::discard_store() {

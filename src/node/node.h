@@ -148,7 +148,7 @@ class Node final : private replication::Listener {
   void verify_seed_file(const Path& path) override;
   std::optional<uint64_t> compute_fingerprint(const Path& directory,
                                               const Path& relative_path) const override;
-  bool prepare_seed_space(uint64_t size, bool can_discard) override;
+  std::optional<disk::Reservation> reserve_seed_space(uint64_t size, bool can_discard) override;
   void discard_store() override;
   void send_key_range(replication::Channel& channel) override;
 

@@ -8,7 +8,6 @@
 
 #include "common/injection.h"
 #include "common/log.h"
-#include "node/disk_space.h"
 #include "node/node.h"
 #include "replication/failure_log.h"
 #include "storage/range_repair.h"
@@ -115,6 +114,7 @@ void RangeRepairer::run_attempts() {
       }
     }
   }
+  reservation_ = {};
   log_warning("stored data is corrupt; the node will replace it with a copy from a peer");
   node_.get_replicator().request_reseed();
 }
@@ -227,20 +227,16 @@ void RangeRepairer::receive_range(NodeId source_id, storage::RangeRepair& repair
   for (repair.add_rows(frame, position.lsn); !frame.empty(); repair.add_rows(frame, position.lsn)) {
     runtime::check_interrupts();
     frame = channel.read_frame(kIdleTimeout);
-    check_disk_space(repair, frame.size());
+    reserve_disk_space(repair, frame.size());
   }
 }
 
 // The installation writes all rows again, and the node cannot open without it. A reseed needs no
 // such space, because it can replace the row store.
-void RangeRepairer::check_disk_space(const storage::RangeRepair& repair, size_t frame_size) const {
-  const uint64_t size = repair.get_size() + (2 * frame_size);
-  if (const uint64_t available_size =
-          get_disk_space(node_.get_store().get_directory()).available_size;
-      size > available_size) {
-    throw Error(sql_state::kDiskFull, "the repair needs {} more bytes, but only {} are available",
-                size, available_size);
-  }
+void RangeRepairer::reserve_disk_space(const storage::RangeRepair& repair, size_t frame_size) {
+  reservation_ = {};
+  reservation_ =
+      node_.get_disk_ledger().reserve_space(disk::Use::kSeed, repair.get_size() + (2 * frame_size));
 }
 
 }  // namespace walshift::node

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/ledger.h"
 #include "replication/channel.h"
 #include "runtime/worker.h"
 #include "wal/term_history.h"
@@ -29,12 +30,13 @@ class RangeRepairer {
   bool is_current_standby() const;
   void repair_ranges(storage::Damage damage);
   void receive_range(NodeId source_id, storage::RangeRepair& repair);
-  void check_disk_space(const storage::RangeRepair& repair, size_t frame_size) const;
+  void reserve_disk_space(const storage::RangeRepair& repair, size_t frame_size);
   void pause_as_standby() const;
 
   Node& node_;
   const std::function<void()> request_reopen_;
   std::vector<wal::LogPosition> snapshot_positions_;  // Of the current attempt's rows.
+  disk::Reservation reservation_;                     // For the installation of the received rows.
   runtime::Worker worker_;
 };
 

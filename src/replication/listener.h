@@ -4,6 +4,7 @@
 
 #include "common/file.h"
 #include "consensus/replay_progress.h"
+#include "disk/ledger.h"
 #include "replication/status.h"
 
 namespace walshift::replication {
@@ -48,10 +49,13 @@ class Listener {
     return std::nullopt;
   }
 
-  // Returns false if `size` bytes of a seed fit on the disk only after discard_store, and throws
+  // Returns nullopt if `size` bytes of a seed fit on the disk only after discard_store, and throws
   // 53100 if they do not fit at all. `can_discard` tells that healthy peers have the data. Runs
   // like export_seed.
-  virtual bool prepare_seed_space(uint64_t /*size*/, bool /*can_discard*/) { return true; }
+  virtual std::optional<disk::Reservation> reserve_seed_space(uint64_t /*size*/,
+                                                              bool /*can_discard*/) {
+    return disk::Reservation();
+  }
 
   // Like on_reopen_required, but the node reopens as an empty one.
   virtual void discard_store() {}

@@ -174,17 +174,17 @@ void Receiver::accept_seed(const wal::Wal& seed_wal) {
 }
 
 // A node without its store cannot vote, so the peers must commit without it.
-void Receiver::prepare_seed_space(uint64_t size, bool is_discard_permitted) {
+disk::Reservation Receiver::reserve_seed_space(uint64_t size, bool is_discard_permitted) {
   const auto are_peers_healthy = [&] {
     return is_discard_permitted && consensus_.get_primary_id() != kNoNode &&
            !consensus_.is_primary() && !consensus_.get_conflict() && consensus_.can_peers_commit();
   };
-  bool does_fit = false;
+  std::optional<disk::Reservation> reservation;
   run_file_operation([&, can_discard = are_peers_healthy()] {
-    does_fit = listener_.prepare_seed_space(size, can_discard);
+    reservation = listener_.reserve_seed_space(size, can_discard);
   });
-  if (does_fit) {
-    return;
+  if (reservation) {
+    return std::move(*reservation);
   }
   if (are_peers_healthy()) {
     consensus_.stop_candidacy();
@@ -205,15 +205,31 @@ void Receiver::download_seed(NodeId source_id) {
   const auto connect = [this, source_id, options = options_](ChannelPurpose purpose) {
     return Channel::connect(loop_, options, incarnation_, source_id, purpose);
   };
+  disk::Reservation reservation;
+  const auto make_transport = [&reservation](Channel channel) {
+    const auto owner = std::make_shared<Channel>(std::move(channel));
+    SeedTransport transport = make_seed_transport(*owner);
+    transport.read_frame = [&reservation, owner, read_frame = transport.read_frame] {
+      const std::string_view frame = read_frame();
+      reservation.record_write(frame.size());
+      return frame;
+    };
+    return transport;
+  };
+  const SeedRecipient recipient{
+      .connect = [&](uint64_t) { return make_transport(connect(ChannelPurpose::kSeedFiles)); },
+      .prepare_space =
+          [&](uint64_t size, bool is_discard_permitted) {
+            reservation = reserve_seed_space(size, is_discard_permitted);
+            save_seed_source(options_.directory, source_id);
+          },
+      .compute_fingerprint = std::bind_front(&Listener::compute_fingerprint, &listener_)};
   Channel channel = connect(ChannelPurpose::kSeed);
-  const SeedRecipient recipient{[&] { return connect(ChannelPurpose::kSeedFiles); },
-                                [&](uint64_t size, bool is_discard_permitted) {
-                                  prepare_seed_space(size, is_discard_permitted);
-                                  save_seed_source(options_.directory, source_id);
-                                }};
+  const bool is_parallel = channel.get_version() >= kFormatVersion4;
+  const SeedTransport control = make_transport(std::move(channel));
   const ReceivedSeed seed =
-      receive_seed(make_recipient_transport(channel, recipient, listener_), options_.directory,
-                   std::bind_front(&Receiver::accept_seed, this));
+      receive_seed(is_parallel ? make_recipient_transport(control, recipient) : control,
+                   options_.directory, std::bind_front(&Receiver::accept_seed, this));
   log_info("received a seed up to {} ({} bytes reused)", format_lsn(seed.end_lsn),
            seed.reused_size);
   listener_.on_reopen_required();

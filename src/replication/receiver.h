@@ -32,7 +32,7 @@ class Receiver {
   void wait_for_credit(Lsn start_lsn, size_t size) const;
   void receive_from_other_members();
   void accept_seed(const wal::Wal& seed_wal);
-  void prepare_seed_space(uint64_t size, bool is_discard_permitted);
+  disk::Reservation reserve_seed_space(uint64_t size, bool is_discard_permitted);
   void download_seed(NodeId source_id);
   bool try_reseed_from(const Member& source);
   void run_reseed();

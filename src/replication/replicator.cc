@@ -622,11 +622,20 @@ void Replicator::start_survivor_election() {
   });
 }
 
-void Replicator::send_backup(std::function<void(std::string_view frame)> write_frame,
-                             std::function<void(const Path& export_directory)> edit_export) {
+void Replicator::send_backup(const SeedTransport& transport, bool is_parallel) {
   Implementation& state = *implementation_;
-  send_seed({.write_frame = std::move(write_frame), .edit_export = std::move(edit_export)}, kNoNode,
-            state.options_, state.wal_, state.commit_watermark_, state.listener_);
+  const Options& options = state.initial_options_;
+  send_seed(is_parallel ? make_source_transport(transport, options, state.listener_,
+                                                /*permits_discard=*/false)
+                        : transport,
+            kNoNode, options, state.wal_, state.commit_watermark_, state.listener_);
+}
+
+void Replicator::send_backup_files(uint64_t export_id,
+                                   const std::function<SeedTransport()>& start_transfer) {
+  const Options& options = implementation_->initial_options_;
+  find_export(options.directory, export_id);
+  send_export_files(start_transfer(), options, implementation_->listener_);
 }
 
 void Replicator::add_member(Member member) {

@@ -20,6 +20,8 @@ class Wal;
 
 namespace walshift::replication {
 
+struct SeedTransport;
+
 // Elects the primary and keeps the local WAL a copy of the primary's. It starts and ends the
 // WAL's terms, appends replicated records and truncates a divergent tail. Thread-safe.
 class Replicator {
@@ -89,9 +91,10 @@ class Replicator {
   // Call it when the result of Options::prepare_transfer has become true. Does not block.
   void continue_transfer();
 
-  // Sends a seed; see SeedTransport (reseed.h). Blocks the calling task.
-  void send_backup(std::function<void(std::string_view frame)> write_frame,
-                   std::function<void(const Path& export_directory)> edit_export);
+  // These serve the control connection of a backup, and a further one (parallel_seed.h). They block
+  // the calling task. The second throws before `start_transfer` if this node lacks the export.
+  void send_backup(const SeedTransport& transport, bool is_parallel);
+  void send_backup_files(uint64_t export_id, const std::function<SeedTransport()>& start_transfer);
 
   // These block the calling task until the change has committed. They throw 25006 on a standby, and
   // 08007 if the outcome is unknown. The primary gives a new member its vote when it has caught up.

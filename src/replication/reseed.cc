@@ -11,6 +11,7 @@
 
 #include "common/check.h"
 #include "common/checksum.h"
+#include "common/crypto.h"
 #include "consensus/validation.h"
 #include "replication/wal_stream.h"
 #include "runtime/background_job.h"
@@ -84,70 +85,40 @@ void write_throttled(const std::function<void(std::string_view)>& write_frame,
   runtime::sleep_for(next_send_time - get_monotonic_time());
 }
 
-class SeedSender {
- public:
-  SeedSender(const SeedTransport& transport, const Options& options, const wal::Wal& wal)
-      : transport_(transport),
-        options_(options),
-        wal_(wal),
-        retained_start_lsn_(wal.get_insert_watermark().get_lsn()) {}
-
-  void send_file(const Path& path, uint64_t size) {
-    SeedTransport transport = transport_;
-    transport.write_frame = [this](std::string_view chunk) { write_checked_frame(chunk); };
-    send_seed_file(transport, path, size, options_.max_seed_rate);
+// Ends a transfer whose WAL the disk ledger has revoked, without sending the remaining files.
+void check_retention(wal::Wal& wal, const wal::RetentionHold& hold) {
+  if (wal.get_retention().get_oldest_lsn() > hold.get_lsn()) {
+    throw Error(sql_state::kDiskFull,
+                "the seed or backup needs the WAL from {}, which was removed to free disk space",
+                format_lsn(hold.get_lsn()));
   }
+}
 
-  void send_wal(wal::RetentionHold& hold, const runtime::Watermark& end_watermark) {
-    Term term = wal_.get_term_at(hold.get_lsn());
-    // The second pass sends what was written during the first, which peers might not retain.
-    for (int pass = 0; pass < 2; ++pass) {
-      const Lsn end_lsn = end_watermark.get_lsn();
-      while (hold.get_lsn() < end_lsn) {
-        const wal::LogPosition previous{term, hold.get_lsn()};
-        const auto batch = wal_.read_batch_after(previous, end_lsn, kChunkSize);
-        if (!batch || batch->bytes.empty()) {
-          throw Error(sql_state::kObjectNotInPrerequisiteState, "the WAL was truncated at {}",
-                      format_lsn(previous.lsn));
-        }
-        term = validate_records(previous, batch->bytes).term;
-        send_throttled(batch->bytes);
-        hold.advance_to(batch->get_end_lsn());
-        retained_start_lsn_ = std::max(retained_start_lsn_, hold.get_lsn());
+void send_wal(const SeedTransport& transport, wal::Wal& wal, wal::RetentionHold& hold,
+              const runtime::Watermark& end_watermark, uint64_t rate) {
+  Term term = wal.get_term_at(hold.get_lsn());
+  // The second pass sends what was written during the first, which peers might not retain.
+  for (int pass = 0; pass < 2; ++pass) {
+    const Lsn end_lsn = end_watermark.get_lsn();
+    while (hold.get_lsn() < end_lsn) {
+      check_retention(wal, hold);
+      const wal::LogPosition previous{term, hold.get_lsn()};
+      const auto batch = wal.read_batch_after(previous, end_lsn, kChunkSize);
+      if (!batch || batch->bytes.empty()) {
+        throw Error(sql_state::kObjectNotInPrerequisiteState, "the WAL was truncated at {}",
+                    format_lsn(previous.lsn));
       }
-    }
-    send_throttled({});
-  }
-
-  // Caps the retention hold: the WAL written during the transfer may use half of the free space.
-  void check_disk_space() const {
-    const uint64_t available_size = fs::space(options_.directory).available;
-    if (wal_.get_insert_watermark().get_lsn() > retained_start_lsn_ + available_size) {
-      throw Error(sql_state::kDiskFull,
-                  "the WAL retained for the seed exceeds the available disk space of {} bytes",
-                  available_size);
+      term = validate_records(previous, batch->bytes).term;
+      write_throttled(transport.write_frame, batch->bytes, rate);
+      hold.advance_to(batch->get_end_lsn());
     }
   }
+  transport.write_frame({});
+}
 
- private:
-  void write_checked_frame(std::string_view bytes) const {
-    run_file_operation([this] { check_disk_space(); });
-    transport_.write_frame(bytes);
-  }
-
-  void send_throttled(std::string_view bytes) const {
-    write_throttled([this](std::string_view frame) { write_checked_frame(frame); }, bytes,
-                    options_.max_seed_rate);
-  }
-
-  const SeedTransport& transport_;
-  const Options& options_;
-  const wal::Wal& wal_;
-  Lsn retained_start_lsn_;  // Of the unsent WAL that was written during the transfer.
-};
-
-void send_files(SeedSender& sender, const Path& output_directory, const Manifest& manifest,
-                Listener& listener) {
+void send_files(const SeedTransport& transport, const Path& output_directory,
+                const Manifest& manifest, Listener& listener, uint64_t rate,
+                const std::function<void()>& before_file) {
   // The next file is verified, and so read into the page cache, while the current one is sent.
   std::optional<runtime::BackgroundJob> verification;
   const auto start_verification = [&](auto file) {
@@ -161,7 +132,8 @@ void send_files(SeedSender& sender, const Path& output_directory, const Manifest
     const Path path = output_directory / file->first;
     verification->finish();
     start_verification(std::next(file));
-    sender.send_file(path, file->second);
+    before_file();
+    send_seed_file(transport, path, file->second, rate);
     run_file_operation([&] { fs::remove(path); });
   }
 }
@@ -303,9 +275,8 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
     const Lsn corrupt_lsn = primary_state->corrupt_lsn;
     run_blocking([&] { hold->advance_to(listener.find_seed_start(corrupt_lsn)); });
   }
-  static std::atomic<uint64_t> export_count = 0;
   const Path output_directory =
-      get_export_directory(options.directory) / std::to_string(++export_count);
+      get_export_directory(options.directory) / std::to_string(generate_random_number());
   const absl::Cleanup export_remover = [&] {
     std::error_code error;  // install_seed removes what remains.
     run_blocking([&] { fs::remove_all(output_directory, error); });
@@ -316,6 +287,7 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
           lsn, [&](const wal::Record& record) { hold->advance_to(record.start_lsn); });
     }
   });
+  runtime::pause_at_injection_point("seed_before_export");
   Manifest manifest{hold->get_lsn(), wal.get_term_history()};
   run_file_operation([&] {
     fs::create_directories(output_directory);
@@ -325,16 +297,15 @@ void send_seed(const SeedTransport& transport, NodeId recipient_id, const Option
   });
   manifest.wal_size = end_watermark.get_lsn() - manifest.start_lsn;
   transport.write_frame(encode_manifest(manifest));
-  SeedSender sender(transport, options, wal);
+  const auto check_hold = [&] { check_retention(wal, *hold); };
   if (transport.serve_files) {
-    transport.serve_files(output_directory,
-                          [&] { run_file_operation([&] { sender.check_disk_space(); }); });
+    transport.serve_files(output_directory, check_hold);
   } else {
-    send_files(sender, output_directory, manifest, listener);
+    send_files(transport, output_directory, manifest, listener, options.max_seed_rate, check_hold);
   }
   runtime::pause_at_injection_point("seed_before_wal");
   try {
-    sender.send_wal(*hold, end_watermark);
+    send_wal(transport, wal, *hold, end_watermark, options.max_seed_rate);
   } catch (const Error& error) {
     if (primary_state != nullptr && error.get_state() == sql_state::kDataCorrupted) {
       primary_state->corrupt_lsn = std::max(primary_state->corrupt_lsn, hold->get_lsn());

@@ -21,8 +21,8 @@ struct SeedTransport {
   std::function<void(const Path& export_directory)> edit_export = [](const Path&) {};
 
   // If set, these transfer the files by other means (parallel_seed.h). The first calls
-  // `check_disk_space` regularly, and the second returns the bytes that were already present.
-  std::function<void(const Path& export_directory, const std::function<void()>& check_disk_space)>
+  // `check_retention` regularly, and the second returns the bytes that were already present.
+  std::function<void(const Path& export_directory, const std::function<void()>& check_retention)>
       serve_files;
   std::function<uint64_t(const Path& seed_directory, const std::map<Path, uint64_t>& file_sizes,
                          uint64_t wal_size)>
@@ -79,7 +79,8 @@ void complete_seed(const Path& directory);
 // Returns whether there was a seed.
 bool install_seed(const Path& directory);
 
-// Returns the parent of the exports that the node in `directory` is sending.
+// Returns the parent of the exports that the node in `directory` is sending. Each is named by its
+// id, which is random, so that no other node has it.
 Path get_export_directory(const Path& directory);
 
 // The source of the unfinished download, which no other node can continue, or kNoNode.

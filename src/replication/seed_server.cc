@@ -28,8 +28,12 @@ void SeedServer::serve_seed(Channel& channel) {
       discard_permit_.expiry = make_deadline(kDiscardPermitDuration);
     }
   };
-  send_seed(make_source_transport(channel, has_permit), recipient_id, options_, wal_,
-            commit_watermark_, listener_, consensus_.is_primary() ? &seed_state_ : nullptr);
+  const SeedTransport control = make_seed_transport(channel);
+  send_seed(channel.get_version() >= kFormatVersion4
+                ? make_source_transport(control, options_, listener_, has_permit)
+                : control,
+            recipient_id, options_, wal_, commit_watermark_, listener_,
+            consensus_.is_primary() ? &seed_state_ : nullptr);
 }
 
 // A primary has every commit, and its own first one may need the node that asks for the seed.

@@ -43,12 +43,12 @@ bool RetentionRegistry::try_release_before(Lsn lsn) {
   return true;
 }
 
-void RetentionRegistry::revoke_holds(Lsn lsn) {
+size_t RetentionRegistry::revoke_holds(Lsn lsn) {
   const LockGuard lock(mutex_);
   for (RetentionHold* hold : holds_) {
     hold->is_revoked_ = hold->is_revocable_ && hold->lsn_ < lsn;
   }
-  std::erase_if(holds_, [](const RetentionHold* hold) { return hold->is_revoked(); });
+  return std::erase_if(holds_, [](const RetentionHold* hold) { return hold->is_revoked(); });
 }
 
 Lsn RetentionRegistry::get_oldest_lsn() const {

@@ -56,8 +56,8 @@ class RetentionRegistry {
   // Gives up the WAL before `lsn`. Returns false, with no effect, if a holder needs it.
   bool try_release_before(Lsn lsn);
 
-  // Ends the revocable holds that need WAL before `lsn`.
-  void revoke_holds(Lsn lsn);
+  // Ends the revocable holds that need WAL before `lsn`, and returns their number.
+  size_t revoke_holds(Lsn lsn);
 
   // The start of the oldest record that is still available.
   Lsn get_oldest_lsn() const;

@@ -189,6 +189,7 @@ void add_text_targets(Targets& targets) {
        "ALTER_REPLICATION_SLOT a (FAILOVER true)", "BASE_BACKUP (LABEL 'a')",
        "CREATE_REPLICATION_SLOT a TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use', TWO_PHASE off)",
        "CREATE_REPLICATION_SLOT a LOGICAL wal2json NOEXPORT_SNAPSHOT",
+       "WALSHIFT_BACKUP (known_files '1,2', parallel, export '3')",
        "START_REPLICATION SLOT a LOGICAL 0/1A (proto_version '1', \"publication_names\" 'p''')"}};
 }
 

@@ -106,7 +106,7 @@ def test_addition_that_has_finished_unobserved_can_be_repeated(node):
 def test_backup_fails_if_its_unsent_wal_fills_the_disk(node, tmp_path):
     directory = restart_on_small_disk(node, 256)
     create_slot(node, "orders")
-    write_wal(node, 30)
+    write_wal(node, 60)  # A backup may retain 32 MiB on any disk.
     is_resumed = threading.Event()
     with contextlib.closing(LinkProxy(node)) as proxy:
         proxy.before_output = lambda: len(proxy.node_output) < 2 * MIB or is_resumed.wait(60)
@@ -118,8 +118,10 @@ def test_backup_fails_if_its_unsent_wal_fills_the_disk(node, tmp_path):
             wait_until(lambda: len(proxy.node_output) >= 2 * MIB, "the backup's WAL")
             write_wal(node, 15)
             fill_disk(directory)
+            wait_until(lambda: "backups or seeds lose" in node.read_log(), "the revocation", 20)
+            wait_until(lambda: shutil.disk_usage(directory).free > 8 * MIB, "the WAL's removal")
             is_resumed.set()
-            assert "exceeds the available disk space" in backup.communicate()[1]
+            assert "was removed to free disk space" in backup.communicate()[1]
     (directory / "filler").unlink()
 
 

@@ -4,8 +4,10 @@ import contextlib
 import errno
 import json
 import os
+import re
 import subprocess
 import threading
+from datetime import datetime
 
 import psycopg
 import pytest
@@ -32,6 +34,12 @@ def stack(start_cluster):
 @pytest.fixture
 def connect(stack):
     return lambda server: stack.enter_context(contextlib.closing(server.connect()))
+
+
+def find_log_time(node, text):
+    """Returns the node's time of the first line with `text`, which no client's delay affects."""
+    line = next(line for line in node.read_log().splitlines() if text in line)
+    return datetime.fromisoformat(line.split()[0])
 
 
 def test_current_standby_waits_for_a_slow_checkpoint(start_cluster):
@@ -100,6 +108,8 @@ def test_exceeded_quota_invalidates_an_abandoned_slot(node, restart_with_faults,
         wait_until(is_slot_lost, "the invalidation", 20)
     poll_response(writer, 60)
     assert is_slot_lost()
+    delay = find_log_time(node, "was invalidated") - find_log_time(node, "retrying until there is")
+    assert delay.total_seconds() < 1
 
 
 def test_stopped_backup_releases_its_wal_on_a_full_disk(node, stack, tmp_path):
@@ -125,6 +135,8 @@ def test_stopped_backup_releases_its_wal_on_a_full_disk(node, stack, tmp_path):
     fill_disk(directory, 4)
     poll_condition(lambda: not try_write(), 2)
     wait_until(try_write, "the release of the backup's WAL", 20)  # Before the backup's timeout.
+    [delay_ms] = re.findall(r"short for (\d+) ms; 1 backups or seeds lose", node.read_log())
+    assert 1500 <= int(delay_ms) < 3000
 
 
 def test_bulk_write_waits_for_a_checkpoint_and_short_ones_do_not(node, connect):

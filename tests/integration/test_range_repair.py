@@ -252,8 +252,11 @@ def test_external_values_are_repaired(start_cluster):
     primary.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)")
     primary.execute(f"INSERT INTO notes SELECT id, {body} FROM generate_series(1, 300) AS id")
     cluster.wait_for_replay()
-    zero_extent(write_stable_table_file(node))
-    start_scan(node)
+    path = write_stable_table_file(node)
+    with node.connect() as connection:  # Only the reload starts the scan, so nothing may fail.
+        connection.execute("ALTER SYSTEM SET background_scan_rate = '1GB'")
+        zero_extent(path)
+        connection.execute("SELECT pg_reload_conf()")
     wait_for_repair(node)
     check_rows(cluster, {})
     assert node.fetch_value(f"SELECT count(*) FROM notes WHERE body = {body}") == 300
@@ -303,7 +306,7 @@ def test_repair_that_does_not_fit_becomes_a_reseed(start_cluster):
         file.write(bytes(path.stat().st_size))
     start_scan(node)
     wait_until(lambda: "will replace it with a copy" in node.read_log(), "the reseed's start")
-    assert "the repair needs" in node.read_log()
+    assert "not enough disk space for a seed or repair" in node.read_log()
 
 
 @pytest.mark.parametrize("point", ["repair_before_reopening", "repair_during_install",

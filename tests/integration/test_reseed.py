@@ -54,6 +54,27 @@ def test_killed_download_returns_to_its_source(start_cluster):
     assert read_metric(node, "walshift_repaired_sectors_total") == 1
 
 
+def test_download_keeps_the_files_that_another_source_has_too(start_cluster):
+    cluster = start_cluster(4)
+    create_notes(cluster, 3)
+    primary, [first_source, second_source, node] = cluster.get_primary(), cluster.get_standbys()
+    second_source.kill()
+    shutil.rmtree(second_source.directory)
+    second_source.start()  # With the files of first_source.
+    node.kill()
+    shutil.rmtree(node.directory)
+    with hold_injection_point(first_source, "seed_before_wal") as wait_for_hits:
+        launch_node(node)
+        wait_for_hits()
+        first_source.kill()
+    wait_until(lambda: "installed the seed" in node.read_log(), "the reseed")
+    assert f"reseeding from {second_source.name}" in node.read_log()
+    assert int(re.findall(r"\((\d+) bytes reused", node.read_log())[0]) > 25 * MIB
+    first_source.start()
+    cluster.wait_for_recovery()
+    assert node.fetch_value(CHECK_ROWS) == primary.fetch_value(CHECK_ROWS) == 3 * ROWS_PER_FILE
+
+
 def test_reseed_replaces_the_store_in_place_once_the_peers_are_healthy(start_cluster):
     cluster = start_cluster(3)
     create_notes(cluster, 5)

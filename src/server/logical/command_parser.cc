@@ -117,6 +117,15 @@ bool parse_boolean_option(const decoding::PluginOption& option) {
 
 void apply_backup_options(const decoding::PluginOptions& options, ReplicationCommand& command) {
   for (const decoding::PluginOption& option : options) {
+    if (option.name == "parallel" && !option.value) {
+      command.is_parallel = true;
+      continue;
+    }
+    if (uint64_t export_id = 0;
+        option.name == "export" && option.value && absl::SimpleAtoi(*option.value, &export_id)) {
+      command.export_id = export_id;
+      continue;
+    }
     if (option.name != "known_files" || !option.value) {
       throw Error(sql_state::kSyntaxError, "invalid WALSHIFT_BACKUP option \"{}\"", option.name);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
@@ -31,6 +32,8 @@ struct ReplicationCommand {
   Lsn start_lsn = kInvalidLsn;
   decoding::PluginOptions plugin_options;
   std::set<uint64_t> known_fingerprints;  // Of the files that a backup omits.
+  bool is_parallel = false;
+  std::optional<uint64_t> export_id;  // Selects the files of a parallel backup in another session.
 };
 
 // Returns true if `text` starts with the keyword of a replication command, and so is not SQL.

@@ -138,7 +138,7 @@ std::string_view dispatch_command(Session& session, const ReplicationCommand& co
       sql::Authorizer(*session.get_node().get_database().get_catalog(),
                       session.get_status().user_oid)
           .check_superuser("take a backup");
-      send_backup(session, command.known_fingerprints);
+      send_backup(session, command);
       return "WALSHIFT_BACKUP";
     case Kind::kIdentifySystem:
       break;

@@ -28,6 +28,23 @@ TEST_F(LedgerTest, ReservationCountsUntilItIsWrittenOrEnds) {
   EXPECT_EQ(ledger_.measure_usable_size(), 200 * kMiB);
 }
 
+TEST_F(LedgerTest, SeedMayUseThreeQuartersOfTheReserve) {
+  EXPECT_THROW(ledger_.reserve_space(Use::kSeed, 476 * kMiB), Error);
+  const Reservation reservation = ledger_.reserve_space(Use::kSeed, 300 * kMiB);
+  EXPECT_EQ(ledger_.measure_usable_size(Use::kSeed), 175 * kMiB);
+  EXPECT_EQ(ledger_.measure_usable_size(), 100 * kMiB);
+}
+
+// The fault tests' checker recognizes the refusal by these words, as in a spill's message.
+TEST_F(LedgerTest, RefusalNamesALargeTransaction) {
+  try {
+    ledger_.reserve_space(Use::kTransaction, 401 * kMiB);
+    FAIL();
+  } catch (const Error& error) {
+    EXPECT_NE(error.get_message().find("large transaction"), std::string::npos);
+  }
+}
+
 TEST_F(LedgerTest, CompactionThatDoesNotFitBesideAnotherWaitsForIt) {
   const std::atomic<bool> is_cancelled = false;
   Reservation first = ledger_.reserve_compaction(150 * kMiB, is_cancelled);
