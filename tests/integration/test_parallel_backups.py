@@ -8,6 +8,7 @@ import pytest
 from relay_support import LinkProxy
 
 from harness.cluster import Cluster
+from harness.gateway import start_gateway
 from harness.system import run_command, wait_until
 from tests.integration.archive_support import create_backup, restore_cluster
 from tests.integration.slot_support import hold_injection_point
@@ -50,6 +51,15 @@ def test_backup_needs_only_one_connection(source, tmp_path):
         wait_for_hits()
         source.execute("ALTER ROLE archiver NOLOGIN")
     assert WARNING in process.communicate()[1] and process.returncode == 0
+    source.execute("DROP ROLE archiver")
+    check_backup(source, tmp_path)
+
+
+def test_gateway_relays_all_connections(source, tmp_path):
+    with start_gateway(source.cluster) as gateway:
+        result = run_command(source.cluster.binary, "backup", "create", "--dsn", gateway.dsn,
+                             "--output-directory", tmp_path)
+    assert WARNING not in result.stderr
     check_backup(source, tmp_path)
 
 
