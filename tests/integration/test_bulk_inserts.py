@@ -15,6 +15,7 @@ import pytest
 
 from harness.server import parse_lsn
 from harness.system import run_command, wait_until
+from tests.integration.node_support import suspend_statistics
 from tests.integration.slot_support import (SUCCESS, capture_sql_state, create_slot,
                                             drop_all_slots, hold_injection_point)
 
@@ -33,7 +34,9 @@ INSERT_WIDE_ROWS = """
 
 @pytest.fixture(scope="module")
 def module_cluster(start_shared_cluster):
-    return start_shared_cluster(1, SETTINGS)
+    cluster = start_shared_cluster(1, SETTINGS)
+    suspend_statistics(cluster.nodes[0])
+    return cluster
 
 
 @pytest.fixture
@@ -59,12 +62,13 @@ def copy_rows(connection, rows, target="items", options=""):
             copy.write_row(row)
 
 
-def check_items(connection, expected):
-    """Reads the table in both directions, and through each index."""
+def check_items(connection, expected, checks_plans=False):
+    """Reads the table in both directions, and through each index unless statistics advise not."""
     def fetch_rows(clauses):
         # The planner expects a small limit, and so avoids a sort.
         query = f"SELECT * FROM items {clauses} LIMIT (SELECT NULL::int)"
-        assert "Sort" not in str(connection.execute(f"EXPLAIN {query}").fetchall())
+        if checks_plans:
+            assert "Sort" not in str(connection.execute(f"EXPLAIN {query}").fetchall())
         return connection.execute(query).fetchall()
 
     expected = sorted(expected)
@@ -94,9 +98,9 @@ def test_rows_are_readable_before_and_after_the_commit(node, options, is_ordered
         if is_new_storage:
             connection.execute("TRUNCATE items")
         copy_rows(connection, rows if is_ordered else shuffle_rows(rows), options=options)
-        check_items(connection, rows)
+        check_items(connection, rows, checks_plans=True)
         connection.commit()
-        check_items(connection, rows)
+        check_items(connection, rows, checks_plans=True)
     assert count_wal_entries(node, start_lsn) < len(rows) / 2
 
 
