@@ -4,6 +4,7 @@
 
 #include "common/crypto.h"
 #include "common/log.h"
+#include "gateway/state_keys.h"
 
 namespace walshift::gateway {
 namespace {
@@ -310,6 +311,9 @@ Duration Relay::compute_idle_move_delay() const {
   constexpr Duration kDelayPerSession = 2ms;
   constexpr Duration kMaxDelay = 2s;
   constexpr int kStepCount = 1024;
+  if (state_.has_value({kChannelsKey})) {
+    return 0s;
+  }
   const Duration delay = std::min(
       kDelayPerSession * static_cast<int64_t>(context_.router.get_session_count()), kMaxDelay);
   return delay + delay * (cancel_request_.process_id % kStepCount) / kStepCount;

@@ -50,6 +50,9 @@ class RetainedState {
 
   // An empty `value` removes `key`.
   void set_value(const std::string& key, std::string value);
+  bool has_value(const std::string& key) const {
+    return values_.contains(key) || stored_values_.contains(key);
+  }
 
   // Waits until the memory budget has room for the result of read_state, and for a copy of it.
   runtime::MemoryPool::GrantPtr reserve_memory() const;

@@ -1,5 +1,6 @@
 #include "server/relay/session_state.h"
 
+#include "gateway/state_keys.h"
 #include "node/node.h"
 #include "server/session/channel_listener.h"
 #include "server/session/session.h"
@@ -13,7 +14,7 @@ constexpr char kSettingsKey = 's';
 constexpr char kSequencesKey = 'q';
 constexpr char kStatementKey = 'p';
 constexpr char kModesKey = 't';
-constexpr char kChannelsKey = 'l';
+using gateway::kChannelsKey;
 constexpr char kNotifiedLsnKey = 'n';
 
 constexpr std::string_view kUnknownModes = "?";
