@@ -133,6 +133,7 @@ class Catalog final : public types::EnumResolver {
 
   // Returns the direct partitions of a table, in the order of their OIDs.
   std::vector<TablePtr> list_partitions(Oid table_oid) const;
+  const Table* find_default_partition(Oid table_oid) const;
   // Returns `table_oid` and its partitions of all levels, each after its partitioned table.
   std::vector<TablePtr> list_tree_tables(Oid table_oid) const;
   // Returns the table of which `table` is a partition.
@@ -209,6 +210,30 @@ class Catalog final : public types::EnumResolver {
   PersistentMap<Oid, PersistentMap<Oid, TablePtr>> partitions_by_table_oid_;
   std::shared_ptr<PartitionTreeCache> partition_trees_;  // Null without partitioned tables.
 };
+
+// Returns the table under whose name and columns `publication` publishes the rows of `table`: that
+// table itself, or with publish_via_partition_root one above it. `includes_table` tells whether the
+// publication names a table or its schema. Returns nullptr if it does not publish them.
+const Table* find_published_table(const Catalog& catalog, const Publication& publication,
+                                  const Table& table, const auto& includes_table) {
+  const Table* top_table = nullptr;
+  for (const Table* next = &table; next != nullptr; next = catalog.find_partitioned_table(*next)) {
+    top_table = includes_table(*next) ? next : top_table;
+  }
+  if (top_table == nullptr || table.is_view() || table.is_unlogged) {
+    return nullptr;
+  }
+  if (publication.is_via_partition_root) {
+    return top_table;
+  }
+  return table.has_rows() ? &table : nullptr;
+}
+
+inline const Table* find_published_table(const Catalog& catalog, const Publication& publication,
+                                         const Table& table) {
+  return find_published_table(catalog, publication, table,
+                              [&](const Table& each) { return publication.includes_table(each); });
+}
 
 enum class RowOperation { kUpdate, kDelete };
 

@@ -26,6 +26,11 @@ bool Index::has_expressions() const {
          (!predicate.empty() || is_inverted() || absl::c_linear_search(columns, 0));
 }
 
+bool PartitionKey::uses_column(AttributeNumber number) const {
+  return absl::c_linear_search(definition.columns, number) ||
+         absl::c_linear_search(definition.expression_columns, number);
+}
+
 bool Table::decode_row(std::string_view encoded_row, types::Row& values,
                        types::ColumnMask skipped_columns) const {
   values.resize(columns.size());
@@ -69,6 +74,10 @@ const Index* Table::find_index(Oid index_oid) const {
 
 const Index* Table::find_index(std::string_view index_name) const {
   return find_index_by(*this, index_name, &Index::name);
+}
+
+const Index* Table::find_inherited_index(Oid inherited_oid) const {
+  return find_index_by(*this, inherited_oid, &Index::inherited_oid);
 }
 
 const Index* Table::find_replica_identity_index() const {

@@ -222,6 +222,8 @@ struct PartitionKey {
   PartitionStrategy strategy = PartitionStrategy::kRange;
   // Its columns and expressions. The storage id only identifies it to an IndexEvaluator.
   Index definition;
+
+  bool uses_column(AttributeNumber number) const;
 };
 
 enum class BoundKind : uint8_t { kValue, kMinimum, kMaximum };
@@ -325,6 +327,7 @@ struct Table {
   const Column* find_column(std::string_view column_name) const;
   const Index* find_index(Oid index_oid) const;
   const Index* find_index(std::string_view index_name) const;
+  const Index* find_inherited_index(Oid inherited_oid) const;
   const Index* find_replica_identity_index() const;
   const Trigger* find_trigger(std::string_view trigger_name) const;
   const Trigger* find_trigger(Oid trigger_oid) const;

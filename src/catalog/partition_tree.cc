@@ -74,7 +74,8 @@ std::vector<KeyInterval> list_key_intervals(const Table& table, const PartitionB
 }
 
 std::string make_index_signature(const Index& index) {
-  std::string signature = fmt::format("{} {} {} {}:{}", index.is_unique, index.are_nulls_distinct,
+  std::string signature = fmt::format("{} {} {} {} {} {}:{}", static_cast<int>(index.method),
+                                      index.is_exclusion, index.is_unique, index.are_nulls_distinct,
                                       index.columns, index.predicate.size(), index.predicate);
   for (size_t position = 0; position < index.columns.size(); ++position) {
     const std::string_view expression =
@@ -107,37 +108,36 @@ const PartitionNode* PartitionNode::find_hash_partition(uint64_t hash) const {
 }
 
 PartitionTree::PartitionTree(const Catalog& catalog, Oid table_oid) {
-  Signatures signatures;  // Of the keys and the shapes, with their indexes.
-  add_node(catalog, catalog.share_table(table_oid), nullptr, signatures);
+  add_node(catalog, catalog.share_table(table_oid), nullptr);
 }
 
 const PartitionNode& PartitionTree::add_node(const Catalog& catalog, const TablePtr& table,
-                                             const PartitionNode* parent, Signatures& signatures) {
+                                             const PartitionNode* parent) {
   const Table& root = parent != nullptr ? *get_root().table : *table;
   PartitionNode& node = nodes_.emplace_back(
       PartitionNode{table, parent, {root, *table}, {*table, root}, nodes_.size()});
   nodes_by_oid_[table->oid] = &node;
   has_triggers_ |= !table->triggers.empty();
   if (!node.is_leaf()) {
-    add_partitions(catalog, node, signatures);
+    add_partitions(catalog, node);
     return node;
   }
   leaves_.push_back(&node);
   leaves_by_storage_id_[table->storage_id] = &node;
-  assign_shape(node, signatures);
+  assign_shape(node);
   const auto count_not_null = [](const Table& counted) {
     return std::ranges::count(counted.columns, true, &Column::is_not_null);
   };
   node.has_own_checks =
       table->checks.size() != root.checks.size() || count_not_null(*table) != count_not_null(root);
+  has_own_checks_ |= node.has_own_checks;
   return node;
 }
 
-void PartitionTree::add_partitions(const Catalog& catalog, PartitionNode& node,
-                                   Signatures& signatures) {
+void PartitionTree::add_partitions(const Catalog& catalog, PartitionNode& node) {
   PartitionKey key = *node.table->partition_key;
   key.definition = node.to_root.map_index(std::move(key.definition));
-  const auto [entry, is_new] = signatures.try_emplace(
+  const auto [entry, is_new] = key_indexes_.try_emplace(
       static_cast<char>(key.strategy) + make_index_signature(key.definition), keys_.size());
   node.key_index = entry->second;
   if (is_new) {
@@ -161,14 +161,14 @@ void PartitionTree::add_partitions(const Catalog& catalog, PartitionNode& node,
     const auto& [end, table] = partition;
     const PartitionNode* child = find_node(table->oid);
     node.entries.push_back(
-        {{begin, end}, child != nullptr ? child : &add_node(catalog, table, &node, signatures)});
+        {{begin, end}, child != nullptr ? child : &add_node(catalog, table, &node)});
   }
   if (default_table != nullptr) {
-    node.default_node = &add_node(catalog, default_table, &node, signatures);
+    node.default_node = &add_node(catalog, default_table, &node);
   }
 }
 
-void PartitionTree::assign_shape(PartitionNode& leaf, Signatures& signatures) {
+void PartitionTree::assign_shape(PartitionNode& leaf) {
   const Table& table = *leaf.table;
   const auto make_signature = [&](const Index& index) {
     return make_index_signature(leaf.to_root.is_identity() ? index : leaf.to_root.map_index(index));
@@ -180,12 +180,12 @@ void PartitionTree::assign_shape(PartitionNode& leaf, Signatures& signatures) {
       indexes.emplace(make_signature(index), &index);
     }
   }
-  std::string signature = "shape " + (table.primary_key ? make_signature(*table.primary_key) : "");
+  std::string signature = table.primary_key ? make_signature(*table.primary_key) : "";
   for (const auto& [index_signature, index] : indexes) {
     signature += ';' + index_signature;
     leaf.indexes.push_back(index);
   }
-  const auto [entry, is_new] = signatures.try_emplace(std::move(signature), shapes_.size());
+  const auto [entry, is_new] = shape_indexes_.try_emplace(std::move(signature), shapes_.size());
   leaf.shape_index = entry->second;
   if (!is_new) {
     return;
@@ -213,6 +213,25 @@ void PartitionTree::assign_shape(PartitionNode& leaf, Signatures& signatures) {
     shape.indexes.push_back(make_shape_index(*index));
   }
   shapes_.push_back(std::make_shared<const Table>(std::move(shape)));
+}
+
+std::optional<size_t> PartitionTree::find_shape(const PartitionTree& other,
+                                                size_t other_index) const {
+  if (&other == this) {
+    return other_index;
+  }
+  for (const auto& [signature, index] : other.shape_indexes_) {
+    if (index == other_index && shape_indexes_.contains(signature)) {
+      return shape_indexes_.at(signature);
+    }
+  }
+  return std::nullopt;
+}
+
+bool PartitionTree::is_key_column(std::string_view column_name) const {
+  const AttributeNumber number = get_root().table->find_column(column_name)->number;
+  return std::ranges::any_of(keys_,
+                             [&](const PartitionKey& key) { return key.uses_column(number); });
 }
 
 const PartitionNode* PartitionTree::find_node(Oid table_oid) const {
@@ -246,6 +265,15 @@ std::vector<TablePtr> Catalog::list_partitions(Oid table_oid) const {
     }
   }
   return tables;
+}
+
+const Table* Catalog::find_default_partition(Oid table_oid) const {
+  for (const TablePtr& partition : list_partitions(table_oid)) {
+    if (partition->partition_bound->is_default()) {
+      return partition.get();
+    }
+  }
+  return nullptr;
 }
 
 std::vector<TablePtr> Catalog::list_tree_tables(Oid table_oid) const {

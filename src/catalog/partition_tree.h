@@ -68,17 +68,24 @@ class PartitionTree {
 
   // The distinct partition keys of all levels, on the root's columns. The first is the root's.
   const std::vector<PartitionKey>& get_keys() const { return keys_; }
+  bool is_key_column(std::string_view column_name) const;
   // A shape has the root's columns, and the valid indexes of some leaves. One plan serves these.
   const std::vector<TablePtr>& get_shapes() const { return shapes_; }
   bool has_triggers() const { return has_triggers_; }
+  bool has_own_checks() const { return has_own_checks_; }
+
+  // These compare with another version of the tree. find_shape returns the index of the shape that
+  // equals the one at `other_index` in `other`.
+  bool has_same_keys(const PartitionTree& other) const {
+    return &other == this || key_indexes_ == other.key_indexes_;
+  }
+  std::optional<size_t> find_shape(const PartitionTree& other, size_t other_index) const;
 
  private:
-  using Signatures = absl::flat_hash_map<std::string, size_t>;
-
   const PartitionNode& add_node(const Catalog& catalog, const TablePtr& table,
-                                const PartitionNode* parent, Signatures& signatures);
-  void add_partitions(const Catalog& catalog, PartitionNode& node, Signatures& signatures);
-  void assign_shape(PartitionNode& leaf, Signatures& signatures);
+                                const PartitionNode* parent);
+  void add_partitions(const Catalog& catalog, PartitionNode& node);
+  void assign_shape(PartitionNode& leaf);
 
   std::deque<PartitionNode> nodes_;
   std::vector<const PartitionNode*> leaves_;
@@ -86,7 +93,10 @@ class PartitionTree {
   absl::flat_hash_map<StorageId, const PartitionNode*> leaves_by_storage_id_;
   std::vector<PartitionKey> keys_;
   std::vector<TablePtr> shapes_;
+  absl::flat_hash_map<std::string, size_t> key_indexes_;    // By signature.
+  absl::flat_hash_map<std::string, size_t> shape_indexes_;  // By signature.
   bool has_triggers_ = false;
+  bool has_own_checks_ = false;
 };
 
 using PartitionTreePtr = std::shared_ptr<const PartitionTree>;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "catalog/catalog.h"
+#include "catalog/column_map.h"
 
 namespace walshift::catalog {
 namespace {
@@ -13,9 +14,13 @@ bool has_replica_identity(const Table& table) {
 }
 
 // Returns the error detail if `publication` conflicts with the replica identity of `table`.
-const char* find_identity_conflict(const Table& table, const Publication& publication) {
-  const PublicationTable* listed_entry = publication.find_table(table.oid);
-  const PublicationTable entry = listed_entry != nullptr ? *listed_entry : PublicationTable();
+const char* find_identity_conflict(const Table& table, const Table& published_table,
+                                   const Publication& publication) {
+  const PublicationTable* listed_entry = publication.find_table(published_table.oid);
+  PublicationTable entry = listed_entry != nullptr ? *listed_entry : PublicationTable();
+  if (published_table.oid != table.oid && !entry.columns.empty()) {
+    entry.columns = ColumnMap(published_table, table).map_columns(entry.columns);
+  }
   for (const Column& column : table.columns) {
     if (entry.columns.empty() && column.is_generated() && !publication.has_generated_columns &&
         table.is_replica_identity_column(column.number)) {
@@ -41,17 +46,22 @@ const char* find_identity_conflict(const Table& table, const Publication& public
 }  // namespace
 
 void check_replica_identity(const Catalog& catalog, const Table& table, RowOperation operation) {
+  if (!table.has_rows()) {
+    return;
+  }
   const bool is_update = operation == RowOperation::kUpdate;
   const std::string_view verb = is_update ? "update" : "delete from";
   bool is_published = false;
   for (const auto& [oid, publication] : catalog.get_publications()) {
     const PublishedActions& actions = publication->actions;
-    if (!(is_update ? actions.has_update : actions.has_delete) ||
-        !publication->includes_table(table)) {
+    const Table* published_table = (is_update ? actions.has_update : actions.has_delete)
+                                       ? find_published_table(catalog, *publication, table)
+                                       : nullptr;
+    if (published_table == nullptr) {
       continue;
     }
     is_published = true;
-    if (const char* detail = find_identity_conflict(table, *publication)) {
+    if (const char* detail = find_identity_conflict(table, *published_table, *publication)) {
       throw Error(sql_state::kInvalidColumnReference, "cannot {} table \"{}\"", verb, table.name)
           .with_detail(detail);
     }

@@ -1,5 +1,7 @@
 #include "decoding/backfill_tracker.h"
 
+#include <absl/algorithm/container.h>
+
 #include <algorithm>
 
 #include "decoding/table_selection.h"
@@ -55,14 +57,18 @@ BackfillTracker::Output BackfillTracker::apply_request(const slot::BackfillReque
     return output;
   }
   const catalog::Table* table = catalog->find_table(request.table_oid);
-  if (table == nullptr || state_.mode == BackfillMode::kWaiting ||
-      !TableSelection(state_.selection, *catalog).contains(*table)) {
+  if (table == nullptr || state_.mode == BackfillMode::kWaiting) {
+    return {};
+  }
+  const std::vector<Oid> oids =
+      TableSelection(state_.selection, *catalog).list_selected_leaves(table->oid);
+  if (oids.empty()) {
     return {};
   }
   if (state_.mode == BackfillMode::kNone) {
     set_mode(BackfillMode::kManual);
   }
-  restarted_oids_.insert(table->oid);
+  restarted_oids_.insert(oids.begin(), oids.end());
   return {.truncated_oids = finish_transaction(*catalog)};
 }
 
@@ -132,7 +138,9 @@ void BackfillTracker::compare_table(Oid table_oid, const TableSelection& old_sel
     } else if (was_selected) {
       set_copy(table_oid, TableCopy{.is_deselected = true});
     }
-  } else if (!was_selected && find_copy(table_oid) == nullptr) {
+  } else if ((!was_selected && find_copy(table_oid) == nullptr) ||
+             selection.has_attached_rows(*table, old_selection, *old_table)) {
+    restarted_oids_.erase(table_oid);
     set_copy(table_oid, TableCopy());
   } else if (has_delivered_rows(table_oid) &&
              (!was_selected || table->storage_id != old_table->storage_id ||
@@ -164,13 +172,32 @@ void BackfillTracker::refresh_rows(const TableSelection& selection, const catalo
 }
 
 // The entry of a truncation follows the catalog change that replaces the storage.
-void BackfillTracker::apply_truncation(const transaction::Truncation& truncation) {
+void BackfillTracker::apply_truncation(const transaction::Truncation& truncation,
+                                       const catalog::Catalog& catalog) {
+  if (restarted_oids_.empty() && state_.tables.empty()) {
+    return;
+  }
+  const TableSelection selection(state_.selection, catalog);
   for (const Oid oid : truncation.table_oids) {
+    // The consumer is not told about a partition that is published through another table.
+    if (const Oid published_oid = selection.get_published_table(*catalog.find_table(oid)).oid;
+        published_oid != oid && !absl::c_linear_search(truncation.table_oids, published_oid)) {
+      continue;
+    }
     const TableCopy* copy = find_copy(oid);
     if (restarted_oids_.erase(oid) != 0 || (copy != nullptr && !copy->is_deselected)) {
       set_copy(oid, std::nullopt);
     }
   }
+}
+
+// Returns the table that the consumer empties in place of `table`. Without the publications, that
+// can be any above it.
+const catalog::Table& BackfillTracker::get_truncated_table(const catalog::Table& table,
+                                                           const TableSelection& selection,
+                                                           const catalog::Catalog& catalog) const {
+  return state_.mode == BackfillMode::kAutomatic ? selection.get_published_table(table)
+                                                 : *catalog.list_lineage(table).back();
 }
 
 // A subscriber refuses to truncate a table without those that reference it.
@@ -180,14 +207,24 @@ std::vector<Oid> BackfillTracker::finish_transaction(const catalog::Catalog& cat
   }
   const TableSelection selection(state_.selection, catalog);
   std::vector<Oid> oids(restarted_oids_.begin(), restarted_oids_.end());
+  std::set<Oid> added_oids;
+  const auto add_table = [&](Oid table_oid) {
+    if (added_oids.insert(table_oid).second) {
+      std::ranges::copy_if(selection.list_selected_leaves(table_oid), std::back_inserter(oids),
+                           [&](Oid oid) { return restarted_oids_.insert(oid).second; });
+    }
+  };
   for (size_t index = 0; index < oids.size(); ++index) {
-    const Oid oid = oids[index];
-    set_copy(oid, TableCopy());
-    for (const Oid child_oid : catalog.find_table(oid)->child_oids) {
-      const catalog::Table* child = catalog.find_table(child_oid);
-      if (child != nullptr && child->has_foreign_key_to(oid) && selection.contains(*child) &&
-          restarted_oids_.insert(child_oid).second) {
-        oids.push_back(child_oid);
+    const catalog::Table& table = *catalog.find_table(oids[index]);
+    set_copy(table.oid, TableCopy());
+    add_table(get_truncated_table(table, selection, catalog).oid);
+    for (const Oid child_oid : table.child_oids) {
+      if (const catalog::Table* child = catalog.find_table(child_oid);
+          child != nullptr &&
+          absl::c_any_of(catalog.list_lineage(table), [&](const catalog::Table* parent) {
+            return child->has_foreign_key_to(parent->oid);
+          })) {
+        add_table(child_oid);
       }
     }
   }
@@ -214,7 +251,7 @@ void BackfillTracker::skip_transaction(const wal::Record& record, const wal::Wal
             std::exchange(catalog, catalog->apply_changes(changes));
         apply_catalog_changes(*old_catalog, *catalog, changes);
       } else if (entry->type == EntryType::kTruncate) {
-        apply_truncation(transaction::decode_truncation(entry->value));
+        apply_truncation(transaction::decode_truncation(entry->value), *catalog);
       }
     }
   };

@@ -49,7 +49,7 @@ class BackfillTracker {
   void begin_transaction(Lsn end_lsn) { record_end_lsn_ = end_lsn; }
   void apply_catalog_changes(const catalog::Catalog& old_catalog, const catalog::Catalog& catalog,
                              std::span<const catalog::Change> changes);
-  void apply_truncation(const transaction::Truncation& truncation);
+  void apply_truncation(const transaction::Truncation& truncation, const catalog::Catalog& catalog);
   std::vector<Oid> finish_transaction(const catalog::Catalog& catalog);
 
   // Has the effect of those four, for a record that is not decoded.
@@ -88,6 +88,9 @@ class BackfillTracker {
                      const catalog::Table* table);
   void refresh_rows(const TableSelection& selection, const catalog::Table& table,
                     const catalog::Table& old_table);
+  const catalog::Table& get_truncated_table(const catalog::Table& table,
+                                            const TableSelection& selection,
+                                            const catalog::Catalog& catalog) const;
   const slot::TableCopy* find_copy(Oid table_oid) const;
   bool has_delivered_rows(Oid table_oid) const;
   void set_copy(Oid table_oid, std::optional<slot::TableCopy> copy);

@@ -32,7 +32,7 @@ void BackfillWriter::write_request(const wal::Record& record, const slot::Comman
     }
     return release_passed_rows(rows_, record.end_lsn);
   }
-  environment.check_select_privilege(*state_.catalog, *table);
+  environment.check_select_privilege(*state_.catalog, plugin_.get_published_table(*table));
   chunk_ = *std::move(output.chunk);
   table_ = table;
   has_begun_ = false;

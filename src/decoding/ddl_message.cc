@@ -42,7 +42,9 @@ void write_column(JsonWriter& json, const DecoderEnvironment& environment,
 std::string describe_table(const DecoderEnvironment& environment, const catalog::Catalog& catalog,
                            const TableSelection& selection, const catalog::Table* table) {
   const std::vector<PublicationRule> rules =
-      table != nullptr ? selection.list_rules(*table) : std::vector<PublicationRule>();
+      table != nullptr && &selection.get_published_table(*table) == table
+          ? selection.list_rules(*table)
+          : std::vector<PublicationRule>();
   if (rules.empty()) {
     return "null";
   }

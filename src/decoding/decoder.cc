@@ -484,7 +484,7 @@ class Decoder::Implementation {
       send_ddl_message();
     }
     if (backfill_ != nullptr) {
-      backfill_->apply_truncation(truncation);
+      backfill_->apply_truncation(truncation, *state_.catalog);
     }
     if (!omits_changes_ &&
         (backfill_ == nullptr || backfill_->get_state().mode != slot::BackfillMode::kWaiting)) {

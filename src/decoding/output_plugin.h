@@ -79,6 +79,9 @@ class OutputPlugin {
   // True if the client has the description of the table `table_oid` of `state.catalog`.
   virtual bool is_table_described(Oid /*table_oid*/) const { return true; }
 
+  // Returns the table under whose name the rows of `table` are sent.
+  virtual const catalog::Table& get_published_table(const catalog::Table& table) { return table; }
+
   // The rows of `table` that can be sent. Changes of the others are not decoded.
   virtual RowSelection get_row_selection(const catalog::Table& /*table*/) {
     return RowSelection::kAll;

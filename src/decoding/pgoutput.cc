@@ -1,11 +1,15 @@
 // The messages of "Logical Replication Message Formats" in PostgreSQL's manual.
+#include <absl/algorithm/container.h>
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_cat.h>
 
 #include <algorithm>
 #include <set>
 
+#include "catalog/column_map.h"
 #include "decoding/ddl_message.h"
 #include "decoding/publication_filter.h"
 #include "types/identifier.h"
@@ -112,6 +116,7 @@ class PgoutputPlugin final : public OutputPlugin {
 
   void invalidate_caches() override {
     tables_.clear();
+    relations_.clear();
     publications_ = {};
     for (const std::string& name : settings_.publication_names) {
       const catalog::Publication* commit_publication =
@@ -135,8 +140,12 @@ class PgoutputPlugin final : public OutputPlugin {
   }
 
   bool is_table_described(Oid table_oid) const override {
-    const auto entry = tables_.find(table_oid);
-    return entry != tables_.end() && entry->second.described_columns != nullptr;
+    const auto entry = relations_.find(table_oid);
+    return entry != relations_.end() && entry->second.described_columns != nullptr;
+  }
+
+  const catalog::Table& get_published_table(const catalog::Table& table) override {
+    return get_table_state(table).relation->table;
   }
 
   RowSelection get_row_selection(const catalog::Table& table) override {
@@ -144,7 +153,9 @@ class PgoutputPlugin final : public OutputPlugin {
   }
 
   bool is_change_selected(const RowChange& change) override {
-    return get_table_state(change.table).filter.is_change_selected(change);
+    TableState& table_state = get_table_state(change.table);
+    ConvertedRows rows;
+    return table_state.filter.is_change_selected(convert_change(change, table_state, rows));
   }
 
   bool sends_empty_transactions() const override { return false; }
@@ -157,9 +168,12 @@ class PgoutputPlugin final : public OutputPlugin {
   void begin_transaction() override { is_begin_sent_ = false; }
 
   // An update that moves a row into or out of the published rows becomes an insert or a delete.
-  void write_row_change(const RowChange& change) override {
-    const catalog::Table& table = change.table;
-    TableState& table_state = get_table_state(table);
+  void write_row_change(const RowChange& stored_change) override {
+    TableState& table_state = get_table_state(stored_change.table);
+    RelationState& relation = *table_state.relation;
+    const catalog::Table& table = relation.table;
+    ConvertedRows rows;
+    const RowChange change = convert_change(stored_change, table_state, rows);
     const ColumnSet* old_columns = table_state.filter.select_columns(change, change.old_row);
     const ColumnSet* new_columns = table_state.filter.select_columns(change, change.new_row);
     const ColumnSet* columns = new_columns != nullptr ? new_columns : old_columns;
@@ -168,31 +182,43 @@ class PgoutputPlugin final : public OutputPlugin {
     }
     if (old_columns != nullptr && !columns->covers_identity) {
       state_.is_output_reusable = false;
-      if (!std::exchange(table_state.has_full_identity, true)) {
-        table_state.described_columns = nullptr;
+      if (!std::exchange(relation.has_full_identity, true)) {
+        relation.described_columns = nullptr;
       }
     }
     send_begin_once();
-    send_relation_once(table, table_state, *columns);
+    send_relation_once(table_state, *columns);
     // The column list then determines the message.
-    const bool is_unaltered = old_columns == (change.old_row != nullptr ? columns : nullptr) &&
-                              new_columns == (change.new_row != nullptr ? columns : nullptr) &&
-                              table_state.has_full_identity ==
-                                  (table.replica_identity == catalog::ReplicaIdentity::kFull);
-    send_change(change, is_unaltered ? std::string_view(columns->bitmap) : "", [&] {
-      append_change(change, old_columns, new_columns, table_state.has_full_identity);
+    const bool is_unaltered =
+        old_columns == (change.old_row != nullptr ? columns : nullptr) &&
+        new_columns == (change.new_row != nullptr ? columns : nullptr) &&
+        relation.has_full_identity == (table.replica_identity == catalog::ReplicaIdentity::kFull);
+    std::string_view variant = is_unaltered ? std::string_view(columns->bitmap) : "";
+    std::string root_variant;
+    if (is_unaltered && &table != &stored_change.table) {
+      // No bitmap starts with this byte, because no column has the number 0.
+      variant = root_variant = absl::StrCat("\1", table.oid, ":", columns->bitmap);
+    }
+    send_change(change, variant, [&] {
+      append_change(change, old_columns, new_columns, relation.has_full_identity);
     });
   }
 
   void write_truncation(const transaction::Truncation& truncation, bool is_backfill) override {
     std::vector<Oid> published_oids;
     for (const Oid oid : truncation.table_oids) {
-      const catalog::Table& table = *state_.catalog->find_table(oid);
-      TableState& table_state = get_table_state(table);
+      TableState& table_state = get_table_state(*state_.catalog->find_table(oid));
+      // A backfill copies all partitions again. Otherwise, as in PostgreSQL, nothing is sent for
+      // one.
+      const Oid published_oid = table_state.relation->table.oid;
+      if (published_oid != oid &&
+          (!is_backfill || absl::c_linear_search(published_oids, published_oid))) {
+        continue;
+      }
       if (const ColumnSet* columns = table_state.filter.select_truncation_columns(is_backfill)) {
         send_begin_once();
-        send_relation_once(table, table_state, *columns);
-        published_oids.push_back(oid);
+        send_relation_once(table_state, *columns);
+        published_oids.push_back(published_oid);
       }
     }
     if (published_oids.empty()) {
@@ -238,12 +264,37 @@ class PgoutputPlugin final : public OutputPlugin {
   }
 
  private:
-  struct TableState {
-    PublicationFilter filter;
+  // A table as the client knows it. The partitions that are published through it share this.
+  struct RelationState {
+    const catalog::Table& table;
     // Also set for a row that has no other identity, because it changed before it was published.
     bool has_full_identity;
     const ColumnSet* described_columns = nullptr;  // Those of the client's Relation message.
   };
+
+  struct TableState {
+    RelationState* relation;
+    PublicationFilter filter;  // On the columns of the relation.
+    catalog::ColumnMap columns;
+  };
+
+  using ConvertedRows = std::array<types::Row, 2>;
+
+  // Returns `change` as one of the relation. The result can point into `rows`.
+  static RowChange convert_change(const RowChange& change, const TableState& table_state,
+                                  ConvertedRows& rows) {
+    const auto convert_row = [&](const types::Row* row, types::Row& buffer) {
+      return row != nullptr ? &table_state.columns.map_row(*row, buffer) : nullptr;
+    };
+    return {change.kind,
+            table_state.relation->table,
+            convert_row(change.old_row, rows[0]),
+            convert_row(change.new_row, rows[1]),
+            change.is_backfill,
+            change.is_split_update,
+            change.batch,
+            change.shared_change};
+  }
 
   // What a subscriber's copy of a table depends on.
   struct Selection {
@@ -274,17 +325,28 @@ class PgoutputPlugin final : public OutputPlugin {
   }
 
   Selection make_selection(const catalog::Table& table) const {
-    return {format_table_name(*state_.catalog, table), publications_.list_rules(table)};
+    return {format_table_name(*state_.catalog, table),
+            publications_.list_rules(*state_.catalog, table)};
   }
 
   TableState& get_table_state(const catalog::Table& table) {
     auto entry = tables_.find(table.oid);
     if (entry == tables_.end()) {
-      entry = tables_
-                  .emplace(table.oid,
-                           TableState{{table, publications_.list_rules(table), state_},
-                                      table.replica_identity == catalog::ReplicaIdentity::kFull})
-                  .first;
+      const catalog::Table& published = publications_.get_published_table(*state_.catalog, table);
+      RelationState& relation =
+          relations_
+              .try_emplace(published.oid,
+                           RelationState{published, published.replica_identity ==
+                                                        catalog::ReplicaIdentity::kFull})
+              .first->second;
+      entry =
+          tables_
+              .emplace(
+                  table.oid,
+                  TableState{&relation,
+                             {published, publications_.list_rules(*state_.catalog, table), state_},
+                             {table, published}})
+              .first;
     }
     return entry->second;
   }
@@ -306,11 +368,14 @@ class PgoutputPlugin final : public OutputPlugin {
     }
   }
 
-  void send_relation_once(const catalog::Table& table, TableState& table_state,
-                          const ColumnSet& column_set) {
+  void send_relation_once(const TableState& table_state, const ColumnSet& column_set) {
+    RelationState& relation = *table_state.relation;
+    const catalog::Table& table = relation.table;
     // Otherwise another stream's last Relation message can have other columns.
     state_.is_output_reusable &= table_state.filter.has_uniform_columns();
-    if (std::exchange(table_state.described_columns, &column_set) == &column_set) {
+    if (const ColumnSet* described = std::exchange(relation.described_columns, &column_set);
+        described == &column_set ||
+        (described != nullptr && described->bitmap == column_set.bitmap)) {
       std::vector<Oid>& oids = state_.dependencies.described_table_oids;
       if (oids.empty() || oids.back() != table.oid) {
         oids.push_back(table.oid);
@@ -322,11 +387,11 @@ class PgoutputPlugin final : public OutputPlugin {
     writer_.write_big_endian(table.oid);
     append_string(state_.catalog->find_schema(table.schema_oid)->name);
     append_string(table.name);
-    writer_.write_fixed(table_state.has_full_identity ? catalog::ReplicaIdentity::kFull
-                                                      : table.replica_identity);
+    writer_.write_fixed(relation.has_full_identity ? catalog::ReplicaIdentity::kFull
+                                                   : table.replica_identity);
     writer_.write_big_endian<uint16_t>(column_set.columns.size());
     for (const catalog::Column* column : column_set.columns) {
-      writer_.write_fixed(table_state.has_full_identity ||
+      writer_.write_fixed(relation.has_full_identity ||
                           table.is_replica_identity_column(column->number));
       append_string(column->name);
       writer_.write_big_endian(column->type.oid);
@@ -419,6 +484,7 @@ class PgoutputPlugin final : public OutputPlugin {
   bool is_begin_sent_ = false;
   PublicationSet publications_;  // Of state_.catalog and state_.commit_catalog.
   std::set<std::string> missing_publications_;
+  absl::node_hash_map<Oid, RelationState> relations_;
   absl::flat_hash_map<Oid, TableState> tables_;
   absl::flat_hash_map<Oid, Description> sent_descriptions_;
 };

@@ -12,37 +12,70 @@ void PublicationSet::add_publication(const catalog::Publication& publication) {
   }
 }
 
-std::vector<PublicationRule> PublicationSet::list_rules(const catalog::Table& table) const {
-  std::vector<PublicationRule> rules;
-  if (table.is_unlogged) {
-    return rules;
+const catalog::Table* PublicationSet::Member::find_published_table(
+    const catalog::Catalog& catalog, const catalog::Table& table) const {
+  return catalog::find_published_table(
+      catalog, *publication, table, [&](const catalog::Table& each) {
+        return publication->includes_schema(each.schema_oid) || entries.contains(each.oid);
+      });
+}
+
+PublicationRule PublicationSet::Member::make_rule(const catalog::Table& table) const {
+  PublicationRule rule{publication->name, publication->actions};
+  if (const auto entry = entries.find(table.oid);
+      entry != entries.end() && !publication->includes_schema(table.schema_oid)) {
+    rule.columns = entry->second->columns;
+    rule.row_filter = entry->second->row_filter;
+    rule.row_filter_columns = entry->second->row_filter_columns;
   }
-  for (const auto& [publication, entries] : members_) {
-    PublicationRule rule{publication->name, publication->actions};
-    if (!publication->includes_schema(table.schema_oid)) {
-      const auto entry = entries.find(table.oid);
-      if (entry == entries.end()) {
-        continue;
-      }
-      rule.columns = entry->second->columns;
-      rule.row_filter = entry->second->row_filter;
-      rule.row_filter_columns = entry->second->row_filter_columns;
-    }
-    if (rule.columns.empty()) {
-      for (const catalog::Column& column : table.columns) {
-        if (publication->includes_by_default(column)) {
-          rule.columns.push_back(column.number);
-        }
+  if (rule.columns.empty()) {
+    for (const catalog::Column& column : table.columns) {
+      if (publication->includes_by_default(column)) {
+        rule.columns.push_back(column.number);
       }
     }
-    rules.push_back(std::move(rule));
+  }
+  return rule;
+}
+
+const catalog::Table& PublicationSet::get_published_table(const catalog::Catalog& catalog,
+                                                          const catalog::Table& table) const {
+  const catalog::Table* result = &table;
+  for (const Member& member : table.partition_bound ? members_ : std::span<const Member>()) {
+    if (const catalog::Table* published = member.find_published_table(catalog, *result)) {
+      result = published;
+    }
+  }
+  return *result;
+}
+
+// As in PostgreSQL, a publication of a lower table only adds its actions to those of the highest.
+std::vector<PublicationRule> PublicationSet::list_rules(const catalog::Catalog& catalog,
+                                                        const catalog::Table& table) const {
+  const catalog::Table& published_table = get_published_table(catalog, table);
+  std::vector<PublicationRule> rules;
+  std::vector<catalog::PublishedActions> lower_actions;
+  for (const Member& member : members_) {
+    if (const catalog::Table* published = member.find_published_table(catalog, table);
+        published == &published_table) {
+      rules.push_back(member.make_rule(published_table));
+    } else if (published != nullptr) {
+      lower_actions.push_back(member.publication->actions);
+    }
+  }
+  for (const catalog::PublishedActions& added : lower_actions) {
+    for (PublicationRule& rule : rules) {
+      rule.actions.has_insert |= added.has_insert;
+      rule.actions.has_update |= added.has_update;
+      rule.actions.has_delete |= added.has_delete;
+    }
   }
   return rules;
 }
 
 void PublicationSet::check_column_lists(const catalog::Catalog& catalog) const {
   const auto check_table = [&](const catalog::Table& table) {
-    const std::vector<PublicationRule> rules = list_rules(table);
+    const std::vector<PublicationRule> rules = list_rules(catalog, table);
     const auto rule =
         std::ranges::adjacent_find(rules, std::not_equal_to(), &PublicationRule::columns);
     if (rule != rules.end()) {

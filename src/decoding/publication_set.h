@@ -29,7 +29,14 @@ class PublicationSet {
  public:
   void add_publication(const catalog::Publication& publication);
 
-  std::vector<PublicationRule> list_rules(const catalog::Table& table) const;
+  // Returns the table under whose name the rows of `table` are sent: the highest that a publication
+  // selects for it, or else `table` itself.
+  const catalog::Table& get_published_table(const catalog::Catalog& catalog,
+                                            const catalog::Table& table) const;
+
+  // The rules are on the columns of that table.
+  std::vector<PublicationRule> list_rules(const catalog::Catalog& catalog,
+                                          const catalog::Table& table) const;
   bool has_row_filter() const { return has_row_filter_; }
 
   // Throws 0A000 if two of the publications have different columns of a table of `catalog`.
@@ -39,6 +46,10 @@ class PublicationSet {
   struct Member {
     const catalog::Publication* publication;
     absl::flat_hash_map<Oid, const catalog::PublicationTable*> entries;  // By table.
+
+    const catalog::Table* find_published_table(const catalog::Catalog& catalog,
+                                               const catalog::Table& table) const;
+    PublicationRule make_rule(const catalog::Table& table) const;
   };
 
   std::vector<Member> members_;

@@ -65,6 +65,14 @@ std::set<Oid> list_affected_oids(const catalog::Catalog& old_catalog,
   bool affects_all_tables = catalog.get_publications_id() != old_catalog.get_publications_id();
   for (const catalog::Change& change : changes) {
     oids.insert(change.oid);
+    const catalog::Table* old_table = old_catalog.find_table(change.oid);
+    if (const catalog::Table* table = catalog.find_table(change.oid);
+        table != nullptr && old_table != nullptr &&
+        table->partition_bound.has_value() != old_table->partition_bound.has_value()) {
+      for (const catalog::TablePtr& partition : catalog.list_tree_tables(change.oid)) {
+        oids.insert(partition->oid);
+      }
+    }
     affects_all_tables |= std::holds_alternative<catalog::SchemaPtr>(change.object) ||
                           std::holds_alternative<catalog::EnumPtr>(change.object);
   }
@@ -96,15 +104,37 @@ TableSelection::TableSelection(const slot::SelectionOptions& options,
 }
 
 std::vector<PublicationRule> TableSelection::list_rules(const catalog::Table& table) const {
-  if (table.is_view() || table.is_unlogged) {
-    return {};
-  }
   if (publications_) {
-    return publications_->list_rules(table);
+    return publications_->list_rules(catalog_, table);
+  }
+  if (!table.has_rows() || table.is_unlogged) {
+    return {};
   }
   return std::vector<PublicationRule>(
       name_filter_.accepts_name({catalog_.find_schema(table.schema_oid)->name, table.name}) ? 1
                                                                                             : 0);
+}
+
+std::vector<Oid> TableSelection::list_selected_leaves(Oid table_oid) const {
+  std::vector<Oid> oids;
+  for (const catalog::TablePtr& table : catalog_.list_tree_tables(table_oid)) {
+    if (contains(*table)) {
+      oids.push_back(table->oid);
+    }
+  }
+  return oids;
+}
+
+// A consumer keeps the rows of a detached partition, so those are not new when it returns.
+bool TableSelection::has_attached_rows(const catalog::Table& table,
+                                       const TableSelection& old_selection,
+                                       const catalog::Table& old_table) const {
+  const std::vector<const catalog::Table*> old_lineage =
+      old_selection.catalog_.list_lineage(old_table);
+  const Oid root_oid = catalog_.list_lineage(table).back()->oid;
+  return std::ranges::count(old_lineage, get_published_table(table).oid, &catalog::Table::oid) ==
+             0 &&
+         std::ranges::count(old_lineage, root_oid, &catalog::Table::detached_from_oid) == 0;
 }
 
 bool TableSelection::has_same_contents(const catalog::Table& table,
@@ -121,7 +151,10 @@ bool TableSelection::has_same_contents(const catalog::Table& table,
       return false;
     }
   }
-  return list_contents(rules, old_table) == list_contents(old_rules, table);
+  const catalog::Table& published = get_published_table(table);
+  const catalog::Table& old_published = old_selection.get_published_table(old_table);
+  return published.oid == old_published.oid &&
+         list_contents(rules, old_published) == list_contents(old_rules, published);
 }
 
 bool TableSelection::has_added_values(const catalog::Table& table,
@@ -130,7 +163,8 @@ bool TableSelection::has_added_values(const catalog::Table& table,
     return std::cmp_greater(column.number, old_table.columns.size()) && !column.is_dropped &&
            !types::decode_field(table.missing_values, column.number).is_null() &&
            std::ranges::any_of(list_rules(table), [&](const PublicationRule& rule) {
-             return rule.includes_column(column.number);
+             return rule.includes_column(
+                 get_published_table(table).find_column(column.name)->number);
            });
   });
 }
@@ -138,8 +172,9 @@ bool TableSelection::has_added_values(const catalog::Table& table,
 // Under REPLICA IDENTITY FULL, the old row of an update would have the added value too.
 bool TableSelection::can_update_rows(const catalog::Table& table,
                                      const catalog::Table& old_table) const {
-  const catalog::Index* index = table.find_replica_identity_index();
-  const catalog::Index* old_index = old_table.find_replica_identity_index();
+  const catalog::Index* index = get_published_table(table).find_replica_identity_index();
+  const catalog::Index* old_index =
+      &get_published_table(table) == &table ? old_table.find_replica_identity_index() : index;
   return index != nullptr && old_index != nullptr && index->columns == old_index->columns &&
          std::ranges::all_of(list_rules(table), [&](const PublicationRule& rule) {
            return (!publications_ || (rule.actions.has_insert && rule.actions.has_update)) &&

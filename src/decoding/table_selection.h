@@ -25,9 +25,24 @@ class TableSelection {
  public:
   TableSelection(const slot::SelectionOptions& options, const catalog::Catalog& catalog);
 
+  // See PublicationSet.
+  const catalog::Table& get_published_table(const catalog::Table& table) const {
+    return publications_ ? publications_->get_published_table(catalog_, table) : table;
+  }
+
   // Without publications, a selected table has one empty rule.
   std::vector<PublicationRule> list_rules(const catalog::Table& table) const;
-  bool contains(const catalog::Table& table) const { return !list_rules(table).empty(); }
+  bool contains(const catalog::Table& table) const {
+    return table.has_rows() && !list_rules(table).empty();
+  }
+
+  // Returns those that it contains of the table `table_oid` and its partitions.
+  std::vector<Oid> list_selected_leaves(Oid table_oid) const;
+
+  // True if the rows of `table` are new to the table under whose name they are now delivered,
+  // because it has been attached to that since `old_selection`.
+  bool has_attached_rows(const catalog::Table& table, const TableSelection& old_selection,
+                         const catalog::Table& old_table) const;
 
   // True if a consumer that has `old_table` under `old_selection` has the rows and columns that
   // this selection delivers of `table`, apart from columns that were added to it or dropped.

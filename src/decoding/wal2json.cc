@@ -92,6 +92,9 @@ class Wal2jsonPlugin : public OutputPlugin {
     if (!layout.table_name.empty()) {
       return layout;
     }
+    if (settings_.uses_partition_root && table.partition_bound) {
+      throw_unsupported("the wal2json option partition-root");
+    }
     layout.schema_name = state_.catalog->find_schema(table.schema_oid)->name;
     layout.table_name = table.name;
     layout.is_selected = settings_.tables.accepts_name({layout.schema_name, layout.table_name});

@@ -98,7 +98,7 @@ bool Wal2jsonSettings::NameFilter::accepts_name(
 }
 
 Wal2jsonSettings::Wal2jsonSettings(const PluginOptions& options) {
-  bool unused_flag = false;  // There are no domains or partitions.
+  bool unused_flag = false;  // There are no domains.
   const std::map<std::string_view, bool*> flags = {
       {"include-transaction", &includes_transaction},
       {"include-xids", &includes_xids},
@@ -114,7 +114,7 @@ Wal2jsonSettings::Wal2jsonSettings(const PluginOptions& options) {
       {"include-pk", &includes_primary_key},
       {"include-default", &includes_defaults},
       {"include-domain-data-type", &unused_flag},
-      {"partition-root", &unused_flag},
+      {"partition-root", &uses_partition_root},
       {"numeric-data-types-as-string", &has_numbers_as_strings},
       {"pretty-print", &is_pretty},
       {"write-in-chunks", &writes_in_chunks}};

@@ -39,6 +39,7 @@ struct Wal2jsonSettings {
   bool includes_defaults = false;
   bool includes_primary_key = false;
   bool has_numbers_as_strings = false;
+  bool uses_partition_root = false;
   bool is_pretty = false;
   bool writes_in_chunks = false;
   catalog::PublishedActions actions{true, true, true, true};

@@ -27,10 +27,13 @@ class StatisticsTask {
   StatisticsTask(const ServerContext& server, Term term)
       : server_(server), database_(server.node.get_database()), term_(term) {
     // Change counts do not survive a restart, and earlier releases had no statistics.
-    for (const auto& [oid, table] : database_.get_catalog()->list_tables()) {
+    const catalog::CatalogPtr catalog = database_.get_catalog();
+    for (const auto& [oid, table] : catalog->list_tables()) {
       if (!registry_.find_statistics(table->storage_id) &&
           database_.estimate_storage_size(table->storage_id) >= kMinUnanalyzedSize) {
-        schedules_[table->storage_id].deadline = get_monotonic_time();
+        for (const catalog::Table* each : catalog->list_lineage(*table)) {
+          schedules_[each->storage_id].deadline = get_monotonic_time();
+        }
       }
     }
     // The previous primary has been analyzing the busy tables, and this one has a backlog.
@@ -65,7 +68,33 @@ class StatisticsTask {
     Duration interval{};
     TimePoint next_time{};             // The earliest for the next analysis.
     TimePoint deadline = kNoDeadline;  // From then on, the table is due without changes.
+    uint64_t seen_change_count = 0;    // For a partition or a partitioned table.
   };
+
+  // Returns the changes of each table since its analysis. Those of a partition also count for the
+  // tables above it.
+  std::map<StorageId, uint64_t> collect_change_counts(const catalog::Catalog& catalog) {
+    std::map<StorageId, uint64_t> counts;
+    for (const auto& [storage_id, change_count] : registry_.get_change_counts()) {
+      const catalog::Relation relation = catalog.find_storage_owner(storage_id);
+      if (!relation.is_table() || relation.table->is_partitioned()) {
+        continue;
+      }
+      counts[storage_id] = change_count;
+      if (!relation.table->partition_bound) {
+        continue;
+      }
+      const uint64_t old_count =
+          std::exchange(schedules_[storage_id].seen_change_count, change_count);
+      for (const catalog::Table* table :
+           catalog.list_lineage(*catalog.find_partitioned_table(*relation.table))) {
+        // An analysis of the partition has reset its count if that has fallen.
+        counts[table->storage_id] = schedules_[table->storage_id].seen_change_count +=
+            change_count - (change_count < old_count ? 0 : old_count);
+      }
+    }
+    return counts;
+  }
 
   // Returns first those that have waited longest.
   std::vector<StorageId> list_due_tables() {
@@ -73,10 +102,7 @@ class StatisticsTask {
     std::erase_if(schedules_,
                   [&](const auto& entry) { return !catalog->find_storage_owner(entry.first); });
     const TimePoint now = get_monotonic_time();
-    for (const auto& [storage_id, change_count] : registry_.get_change_counts()) {
-      if (!catalog->find_storage_owner(storage_id).is_table()) {
-        continue;
-      }
+    for (const auto& [storage_id, change_count] : collect_change_counts(*catalog)) {
       TimePoint& deadline = schedules_[storage_id].deadline;
       const catalog::StatisticsPtr statistics = registry_.find_statistics(storage_id);
       if (change_count >= kMinChangeCount + get_row_count(statistics) / 10) {
@@ -133,6 +159,7 @@ class StatisticsTask {
                             : std::clamp(2 * schedule.interval, kPollInterval, kMaxTableInterval);
     schedule.next_time = make_deadline(schedule.interval);
     schedule.deadline = kNoDeadline;
+    schedule.seen_change_count = 0;
   }
 
   // A token bucket, which is full at `refill_time_`.

@@ -315,17 +315,19 @@ std::optional<std::string> Spill::Reader::find_updated_key(std::string_view key,
     // The row leaves its key with the first write that is not a kUpdate.
     uint64_t key_update_offset = kNoSpillOffset;
     std::optional<EntryType> first_type;
+    bool is_move = false;
     for (const Write* write = find_linked_write(
              spill_.read_key_state(new_key ? *new_key : key).last_offset, SIZE_MAX);
          write != nullptr && write->index >= first_index;
          write = find_linked_write(previous_offset_, SIZE_MAX)) {
       if (write->type != EntryType::kUpdate) {
         first_type = write->type;
+        is_move = write->is_move;
         key_update_offset = next_offset_;
       }
     }
     if (first_type != EntryType::kErase) {
-      return first_type == EntryType::kDelete ? std::string() : new_key;
+      return first_type == EntryType::kDelete ? std::string(is_move ? kMovedRowKey : "") : new_key;
     }
     load_write(key_update_offset);
     new_key = write_.key;

@@ -25,6 +25,7 @@ void encode_spilled_write(const Write& write, uint64_t previous_offset, std::str
   write_optional(writer, write.value);
   write_optional(writer, write.old_value);
   writer.write_varint(write.index);
+  writer.write_varint(write.is_move ? 1 : 0);
 }
 
 Write decode_spilled_write(std::string_view record, uint64_t& previous_offset) {
@@ -32,7 +33,8 @@ Write decode_spilled_write(std::string_view record, uint64_t& previous_offset) {
   previous_offset = reader.read_varint() - 1;
   return {reader.read_fixed<EntryType>(), static_cast<Oid>(reader.read_varint()),
           reader.read_string(),           read_optional(reader),
-          read_optional(reader),          reader.read_varint()};
+          read_optional(reader),          reader.read_varint(),
+          reader.read_varint() != 0};
 }
 
 }  // namespace walshift::transaction

@@ -51,6 +51,18 @@ void Visibility::set_snapshot(SnapshotPtr snapshot) {
   view_.snapshot = std::move(snapshot);
 }
 
+bool Visibility::try_refresh_catalog() {
+  if (context_.is_repeatable_read() || !is_catalog_outdated()) {
+    return false;
+  }
+  SnapshotPtr newest = database_.get_snapshot();
+  context_.get_primary_state().check_not_superseded(newest->lsn);
+  SnapshotPtr snapshot = view_.snapshot;
+  set_snapshot(std::move(newest));
+  view_.snapshot = std::move(snapshot);
+  return true;
+}
+
 KeyUpdateRetention Visibility::retain_key_updates(bool may_use_key_share) {
   if (context_.get_options().term == 0 || context_.is_repeatable_read()) {
     return nullptr;

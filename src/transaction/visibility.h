@@ -38,6 +38,10 @@ class Visibility {
   }
   catalog::CatalogPtr get_newest_catalog();
 
+  // Takes the newest catalog, while the statement goes on reading its snapshot. Returns false if
+  // there is no newer one, or under REPEATABLE READ.
+  bool try_refresh_catalog();
+
   // Waits for the view's dependency_lsn, and advances its snapshot that far. The first read does
   // this, so only a portal that reads later than it is opened needs to call it.
   const StatementView& prepare_read();

@@ -16,6 +16,9 @@ enum class KeyUpdateKind {
   kExclusiveUpdate,
 };
 
+// The new key of a kRelocation whose row has moved to another partition. No row has this key.
+inline constexpr std::string_view kMovedRowKey{"\0", 1};
+
 // One step of a transaction. A catalog change, a truncation and a message have no key.
 struct Write {
   EntryType type;  // Of its entry in a rich record.
@@ -24,6 +27,7 @@ struct Write {
   std::optional<std::string_view> value;      // The whole new value, or nullopt for a deletion.
   std::optional<std::string_view> old_value;  // For kKeyUpdate, the row under its old key.
   size_t index = 0;                           // The number of earlier writes. Set by WriteSet.
+  bool is_move = false;  // For kDelete: an UPDATE moves the row to another partition.
 
   // A marker gives a reservation its position among the writes, for savepoints and statement views.
   // It has no entry in the WAL.

@@ -181,7 +181,7 @@ std::vector<KeyUpdate> WriteSet::list_key_updates() const {
     const LinkedWrite& write = writes_[index];
     if (write.type == EntryType::kDelete) {
       if (const auto original_key = take_original_key(write)) {
-        updates.push_back({*original_key, {}});
+        updates.push_back({*original_key, write.is_move ? kMovedRowKey : std::string_view()});
       }
     } else if (write.type == EntryType::kKeyUpdate) {
       if (const auto original_key = take_original_key(writes_[index - 1])) {

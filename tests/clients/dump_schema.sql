@@ -89,3 +89,18 @@ INSERT INTO leases (network, flags) VALUES ('2001:db8::/32', '01');
 CREATE TABLE documents (body jsonb, tags text[]);
 CREATE INDEX ON documents USING gin (body jsonb_path_ops) WHERE tags IS NULL;
 CREATE INDEX ON documents USING gin (tags);
+
+CREATE TABLE visits (id int GENERATED ALWAYS AS IDENTITY, day date, page text CHECK (page <> ''),
+  scratch_id int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+CREATE TABLE visits_old PARTITION OF visits FOR VALUES FROM (MINVALUE) TO ('2027-01-01');
+CREATE TABLE visits_rest PARTITION OF visits DEFAULT PARTITION BY HASH (id);
+CREATE TABLE visits_even PARTITION OF visits_rest FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE visits_odd (scratch_id int, page text, day date NOT NULL, id int NOT NULL,
+  CONSTRAINT visits_page_check CHECK (page <> ''));
+ALTER TABLE visits_rest ATTACH PARTITION visits_odd FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+CREATE INDEX ON visits (lower(page));
+CREATE TABLE clicks (visit_id int, day date, kind text, FOREIGN KEY (visit_id, day) REFERENCES visits)
+  PARTITION BY LIST (upper(kind));
+CREATE TABLE clicks_links PARTITION OF clicks FOR VALUES IN ('LINK', 'it''s', NULL);
+INSERT INTO visits (day, page) SELECT date '2026-12-28' + n, 'p' || n FROM generate_series(1, 12) n;
+INSERT INTO clicks SELECT id, day, 'link' FROM visits;

@@ -18,6 +18,7 @@ VERSION_4_STATEMENTS = {
     "added generated column": "ALTER TABLE items ADD total int GENERATED ALWAYS AS (id) STORED",
     "function": "CREATE FUNCTION one() RETURNS int LANGUAGE sql AS 'SELECT 1'",
     "composite type": "CREATE TYPE pair AS (a int, b int)",
+    "partitioned table": "CREATE TABLE parts (a int) PARTITION BY LIST (a)",
     "extension": "CREATE EXTENSION pgcrypto",
     "default privileges": "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO clerk",
     "role setting": "ALTER ROLE clerk SET statement_timeout = '1min'",

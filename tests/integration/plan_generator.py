@@ -18,10 +18,11 @@ INSERT INTO {name} SELECT i - 5, i % 7, nullif(i * 37 % 400, 3),
     date '2026-03-20' + i % 230
 FROM generate_series(1, {row_count}) i;
 """
-TABLES = "".join(
+PLAIN_TABLES = "".join(
     TABLE.format(name=name, row_count=row_count,
                  key=f", PRIMARY KEY ({PRIMARY_KEYS[name]})" if name in PRIMARY_KEYS else "")
-    for name, row_count in ROW_COUNTS.items()) + """
+    for name, row_count in ROW_COUNTS.items())
+VIEWS = """
 CREATE VIEW filtered AS SELECT * FROM large WHERE id % 3 > 0;
 CREATE VIEW joined AS SELECT l.id, s.bucket, l.parent + 1 AS parent, s.kind, l.name, l.is_open,
     l.moment, s.day FROM large l LEFT JOIN small s ON s.id = l.kind;
@@ -30,6 +31,7 @@ CREATE VIEW grouped AS SELECT min(id) AS id, bucket, parent, count(*) AS kind, m
     FROM paired GROUP BY parent, bucket;
 SET TimeZone = 'Europe/Berlin'
 """
+TABLES = PLAIN_TABLES + VIEWS
 INDEXES = """
 CREATE INDEX ON large (kind); CREATE INDEX ON large (parent, moment DESC);
 CREATE INDEX ON large (name); CREATE INDEX ON large (moment); CREATE INDEX ON large (is_open, day);
@@ -39,6 +41,43 @@ CREATE INDEX ON paired (day); CREATE UNIQUE INDEX ON keyless (id);
 CREATE INDEX ON keyless (parent) WHERE kind > 1; CREATE INDEX ON keyless (bucket, kind, name);
 CREATE UNIQUE INDEX ON small (parent)
 """
+# Replaces three of the TABLES. They have partitions with another column order, with indexes and a
+# primary key of their own, and with partitions.
+PARTITIONS = """
+CREATE TABLE large (LIKE plain_large INCLUDING ALL) PARTITION BY RANGE (id);
+CREATE TABLE large_1 PARTITION OF large FOR VALUES FROM (MINVALUE) TO (3);
+CREATE TABLE large_2 PARTITION OF large FOR VALUES FROM (3) TO (37);
+CREATE TABLE large_3 (day date, moment timestamp, is_open bool, name varchar(20), kind int,
+    parent bigint, bucket smallint NOT NULL, id int NOT NULL);
+ALTER TABLE large ATTACH PARTITION large_3 FOR VALUES FROM (111) TO (1100);
+CREATE TABLE large_4 PARTITION OF large FOR VALUES FROM (1100) TO (2991);
+CREATE TABLE large_rest PARTITION OF large DEFAULT;
+CREATE INDEX ON large_3 (parent);
+CREATE TABLE paired (LIKE plain_paired INCLUDING ALL) PARTITION BY HASH (id);
+CREATE TABLE paired_0 PARTITION OF paired FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+CREATE TABLE paired_1 PARTITION OF paired FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+CREATE TABLE keyless (LIKE plain_keyless) PARTITION BY LIST (kind);
+CREATE TABLE keyless_1 PARTITION OF keyless FOR VALUES IN (1, NULL)
+    PARTITION BY RANGE (bucket, day);
+CREATE TABLE keyless_1a PARTITION OF keyless_1 FOR VALUES FROM (1, MINVALUE) TO (2, '2026-03-29');
+CREATE TABLE keyless_1b PARTITION OF keyless_1 FOR VALUES FROM (2, '2026-03-29') TO (5, MAXVALUE);
+CREATE TABLE keyless_1c PARTITION OF keyless_1 DEFAULT PARTITION BY RANGE (moment);
+CREATE TABLE keyless_1d PARTITION OF keyless_1c
+    FOR VALUES FROM ('2026-03-29 02:00') TO ('2026-10-25 02:30');
+CREATE TABLE keyless_1e PARTITION OF keyless_1c DEFAULT;
+CREATE TABLE keyless_2 PARTITION OF keyless (PRIMARY KEY (id)) FOR VALUES IN (2, 5, 24);
+CREATE TABLE keyless_rest PARTITION OF keyless DEFAULT PARTITION BY RANGE (lower(name));
+CREATE TABLE keyless_a PARTITION OF keyless_rest FOR VALUES FROM ('a1') TO ('ab4');
+CREATE TABLE keyless_z PARTITION OF keyless_rest DEFAULT;
+"""
+PARTITIONED_NAMES = ["large", "paired", "keyless"]
+PARTITIONED_TABLES = (
+    PLAIN_TABLES
+    + "".join(f"ALTER TABLE {name} RENAME TO plain_{name};" for name in PARTITIONED_NAMES)
+    + PARTITIONS
+    + "".join(f"INSERT INTO {name} TABLE plain_{name};" for name in PARTITIONED_NAMES) + VIEWS)
+# No unique index of the partitioned table `keyless` can lack its keys.
+PARTITIONED_INDEXES = INDEXES.replace("UNIQUE INDEX ON keyless", "INDEX ON keyless")
 RELATIONS = [*ROW_COUNTS, *ROW_COUNTS, "large", "filtered", "joined", "grouped"]
 INTEGER_COLUMNS = ["id", "id", "parent", "parent", "kind", "bucket"]
 COLUMNS = [*INTEGER_COLUMNS, "name", "is_open", "moment", "day"]

@@ -52,7 +52,6 @@ def test_outcomes_equal_postgres(connection, postgres, name):
     " DROP EXTENSION pgcrypto CASCADE",
     'CREATE TABLE child (a text COLLATE "en_US")',
     "CREATE TABLE child () INHERITS (parent)",
-    "CREATE TABLE child (a int) PARTITION BY HASH (a)",
     "CREATE INDEX ON parent USING gist (a)",
     "ALTER TABLE parent FORCE ROW LEVEL SECURITY",
 ])
@@ -68,7 +67,6 @@ def test_unsupported_clause_is_refused(connection, statement):
     ("CREATE DOMAIN", "{} d AS int"),
     ("CREATE DATABASE", "{} d"),
     ("CREATE AGGREGATE", "{} a(int) (sfunc = f, stype = int)"),
-    ("PARTITION BY", "CREATE TABLE child (a int) {} RANGE (a)"),
     ("SERIALIZABLE", "BEGIN ISOLATION LEVEL {}; CREATE TABLE t ()"),
     ("PREPARE TRANSACTION", "BEGIN; {} 'x'"),
     ("COMMIT PREPARED", "{} 'x'"),

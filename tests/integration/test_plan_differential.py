@@ -2,7 +2,8 @@
 
 import pytest
 
-from tests.integration.plan_generator import INDEXES, TABLES, PlanGenerator
+from tests.integration.plan_generator import (
+    INDEXES, PARTITIONED_INDEXES, PARTITIONED_TABLES, TABLES, PlanGenerator)
 from tests.integration.slot_support import hold_injection_point
 from tests.integration.sql_outcome import describe_difference, read_outcome
 from tests.integration.test_sql_differential import SEED_COUNT
@@ -16,7 +17,18 @@ EXECUTIONS_PER_TEMPLATE = 3
 @pytest.mark.parametrize("has_statistics", [False, True], ids=["defaults", "statistics"])
 @pytest.mark.parametrize("has_indexes", [False, True], ids=["keys", "indexes"])
 def test_random_plans(shared_node, connection, postgres, has_indexes, has_statistics):
-    schema = f"plans_{has_indexes}_{has_statistics}"
+    compare_plans(shared_node, connection, postgres, f"plans_{has_indexes}_{has_statistics}",
+                  f"{TABLES}; {INDEXES * has_indexes}", has_statistics)
+
+
+@pytest.mark.parametrize("has_indexes", [False, True], ids=["keys", "indexes"])
+def test_partitions_give_the_results_of_plain_tables(
+        shared_node, connection, postgres, has_indexes):
+    compare_plans(shared_node, connection, postgres, f"partitions_{has_indexes}",
+                  f"{PARTITIONED_TABLES}; {PARTITIONED_INDEXES * has_indexes}", has_indexes)
+
+
+def compare_plans(shared_node, connection, postgres, schema, definitions, has_statistics):
     differences = []
 
     def compare_results(text, is_ordered=True):
@@ -29,9 +41,10 @@ def test_random_plans(shared_node, connection, postgres, has_indexes, has_statis
     with (postgres.connect(options="-c jit=off") as reference,
           hold_injection_point(shared_node, "statistics_before_analysis") as wait_for_hits):
         wait_for_hits()
-        compare_results(f"CREATE SCHEMA {schema}; SET search_path = {schema}; {TABLES}")
-        reference.execute(f"{INDEXES}; ANALYZE")
-        connection.execute(f"{INDEXES * has_indexes}; {'ANALYZE' * has_statistics}")
+        compare_results(f"CREATE SCHEMA {schema}; SET search_path = {schema}")
+        reference.execute(f"{TABLES}; {INDEXES}; ANALYZE")
+        connection.execute(definitions)
+        connection.execute("ANALYZE" * has_statistics)
         for seed in range(SEED_COUNT * ROUND_COUNT):
             generator = PlanGenerator(f"{schema} {seed}")
             compare_results("BEGIN")

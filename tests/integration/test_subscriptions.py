@@ -84,6 +84,27 @@ def postgres_link(postgres, shared_node):
     yield from generate_link(postgres, shared_node)
 
 
+@pytest.mark.parametrize("identity", ["PRIMARY KEY (id, month)", "CHECK (true)"])
+def test_rows_are_routed_to_other_partitions(link, identity):
+    link.execute_on_both(f"CREATE TABLE details (id int, month int, body text, {identity}) "
+                         "PARTITION BY RANGE (month)")
+    for server, boundary in (link.publisher, 3), (link.subscriber, 6):
+        server.execute(f"""
+            CREATE TABLE details_old PARTITION OF details FOR VALUES FROM (0) TO ({boundary});
+            CREATE TABLE details_new (body text, month int NOT NULL, id int NOT NULL,
+                CONSTRAINT details_check CHECK (true));
+            ALTER TABLE details ATTACH PARTITION details_new DEFAULT""")
+    for table in ["details", "details_old", "details_new"] * ("CHECK" in identity):
+        link.publisher.execute(f"ALTER TABLE {table} REPLICA IDENTITY FULL")
+    link.publisher.execute(f"INSERT INTO details SELECT n, n, {LARGE_TEXT} "
+                           "FROM generate_series(0, 9) n")
+    link.subscribe("TABLE details WITH (publish_via_partition_root)")
+    for statement in ["SELECT", "UPDATE details SET month = month + 2; DELETE FROM details "
+                      "WHERE id IN (0, 9)", "TRUNCATE details; INSERT INTO details VALUES (1, 7)"]:
+        link.publisher.execute(statement)
+        link.assert_equal_rows("TABLE details ORDER BY 1")
+
+
 def test_values_keep_their_meaning_in_copy_and_stream(link):
     link.execute_on_both("""
         CREATE TYPE color AS ENUM ('red', 'green');

@@ -36,7 +36,9 @@ Value resync_table(const sql::FunctionCall& call) {
   }
   sql::Authorizer(*catalog, session.get_role_oid())
       .check_relation_access(table_oid, sql::privilege::kSelect);
-  if (!decoding::TableSelection(slot.backfill.selection, *catalog).contains(*table)) {
+  if (decoding::TableSelection(slot.backfill.selection, *catalog)
+          .list_selected_leaves(table_oid)
+          .empty()) {
     throw Error(sql_state::kObjectNotInPrerequisiteState,
                 R"(replication slot "{}" does not deliver table "{}")", slot.name, table->name);
   }

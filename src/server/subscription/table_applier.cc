@@ -2,8 +2,10 @@
 
 #include "sql/access/privileges.h"
 #include "sql/binder/binder.h"
+#include "sql/executor/partition_references.h"
 #include "sql/executor/subquery.h"
 #include "sql/parser/parser.h"
+#include "transaction/keys.h"
 
 namespace walshift::server {
 namespace {
@@ -53,6 +55,31 @@ sql::BoundStatement bind_insert(const SourceTable& source,
   return statement;
 }
 
+// Selects the rows that can equal `row` in `columns`. Prefers the whole primary key, then a whole
+// unique key, then the longest prefix of an index.
+transaction::ScanRange choose_range(const catalog::Table& table,
+                                    const std::vector<catalog::AttributeNumber>& columns,
+                                    const types::Row& row) {
+  const auto is_identity = [&](auto number) { return std::ranges::count(columns, number) > 0; };
+  transaction::ScanRange range;
+  for (const catalog::Index* index : table.list_indexes()) {
+    const size_t column_count =
+        std::ranges::find_if_not(index->columns, is_identity) - index->columns.begin();
+    const bool is_key = index->is_unique && column_count == index->columns.size();
+    if (index->is_valid && index->predicate.empty() && !index->is_inverted() &&
+        (is_key || column_count > range.equal_values.size())) {
+      range = {.index = index};
+      for (const catalog::AttributeNumber number : std::span(index->columns).first(column_count)) {
+        range.equal_values.push_back(row[number - 1]);
+      }
+      if (is_key) {
+        break;
+      }
+    }
+  }
+  return range;
+}
+
 }  // namespace
 
 const catalog::Table& lock_target_table(transaction::Transaction& transaction,
@@ -85,27 +112,8 @@ TableApplier::TableApplier(const SourceTable& source, sql::SessionContext& sessi
     const size_t index = column->number - 1;
     assignments_.push_back({index, insert_.rows[0][index]});
   }
-  choose_index();
-}
-
-// Prefers the whole primary key, then a whole unique key, then the longest prefix of an index.
-void TableApplier::choose_index() {
-  const auto is_identity = [&](catalog::AttributeNumber number) {
-    return std::ranges::any_of(source_.identity_indexes,
-                               [&](size_t index) { return columns_[index]->number == number; });
-  };
-  for (const catalog::Index* index : table_.list_indexes()) {
-    const size_t column_count =
-        std::ranges::find_if_not(index->columns, is_identity) - index->columns.begin();
-    const bool is_key = index->is_unique && column_count == index->columns.size();
-    if (index->is_valid && index->predicate.empty() && !index->is_inverted() &&
-        (is_key || column_count > range_.equal_values.size())) {
-      range_ = {.index = index, .equal_values = types::Row(column_count)};
-      if (is_key) {
-        has_primary_key_identity_ = index->is_primary_key();
-        return;
-      }
-    }
+  for (const size_t index : source.identity_indexes) {
+    identity_columns_.push_back(columns_[index]->number);
   }
 }
 
@@ -136,9 +144,17 @@ bool TableApplier::update_row(SourceRow old_row, SourceRow new_row) {
     return false;
   }
   const std::span<types::Value> parameters = execution_.get_parameters();
+  const auto get_old_value = [&](const catalog::Column& column) {
+    const catalog::Table& table =
+        table_.is_partitioned() ? *transaction_.get_catalog()
+                                       ->find_storage_owner(transaction::get_storage_id(row->key))
+                                       .table
+                                : table_;
+    return row->values[table.find_column(column.name)->number - 1];
+  };
   for (size_t index = 0; index < new_row.size(); ++index) {
     parameters[index] = new_row[index].kind == SourceField::Kind::kUnchanged
-                            ? row->values[columns_[index]->number - 1]
+                            ? get_old_value(*columns_[index])
                             : parse_field(new_row, index);
   }
   writer_.update_row(*row, assignments_);
@@ -164,13 +180,6 @@ void TableApplier::fire_after_triggers() {
   }
 }
 
-bool TableApplier::matches_identity(const types::Row& values) const {
-  return std::ranges::all_of(source_.identity_indexes, [&](size_t index) {
-    const size_t column_index = columns_[index]->number - 1;
-    return values[column_index] == identity_row_[column_index];
-  });
-}
-
 std::optional<transaction::LockedRow> TableApplier::lock_row(SourceRow old_row,
                                                              catalog::RowOperation operation) {
   session_.set_acting_owner(owner_oid_);
@@ -184,19 +193,41 @@ std::optional<transaction::LockedRow> TableApplier::lock_row(SourceRow old_row,
   for (const size_t index : source_.identity_indexes) {
     identity_row_[columns_[index]->number - 1] = parse_field(old_row, index);
   }
-  for (size_t index = 0; index < range_.equal_values.size(); ++index) {
-    range_.equal_values[index] = identity_row_[range_.index->columns[index] - 1];
+  if (!table_.is_partitioned()) {
+    return lock_matching_row(table_, identity_columns_, identity_row_, operation);
   }
+  std::optional<transaction::LockedRow> row;
+  sql::visit_referencing_leaves(table_, identity_columns_, identity_row_, /*is_write=*/true,
+                                transaction_, [&](const catalog::PartitionNode& leaf) {
+                                  types::Row buffer;
+                                  row = lock_matching_row(
+                                      *leaf.table, leaf.from_root.map_columns(identity_columns_),
+                                      leaf.from_root.map_row(identity_row_, buffer), operation);
+                                  return !row;
+                                });
+  return row;
+}
+
+std::optional<transaction::LockedRow> TableApplier::lock_matching_row(
+    const catalog::Table& table, const std::vector<catalog::AttributeNumber>& identity_columns,
+    const types::Row& identity_row, catalog::RowOperation operation) {
+  const transaction::ScanRange range = choose_range(table, identity_columns, identity_row);
+  const auto matches_identity = [&](const types::Row& values) {
+    return std::ranges::all_of(identity_columns, [&](auto number) {
+      return values[number - 1] == identity_row[number - 1];
+    });
+  };
   const auto lock_key = [&](std::string_view key) {
-    return transaction_.get_row_locker().lock_row(table_, key, transaction::WaitPolicy::kWait,
+    return transaction_.get_row_locker().lock_row(table, key, transaction::WaitPolicy::kWait,
                                                   operation == catalog::RowOperation::kDelete
                                                       ? transaction::RowLockMode::kUpdate
                                                       : transaction::RowLockMode::kNoKeyUpdate);
   };
-  if (has_primary_key_identity_) {
-    return lock_key(transaction::make_row_key(table_, range_.equal_values));
+  if (range.index != nullptr && range.index->is_primary_key() &&
+      range.equal_values.size() == range.index->columns.size()) {
+    return lock_key(transaction::make_row_key(table, range.equal_values));
   }
-  const auto scan = transaction_.get_reader().open_latest_scan(table_, range_);
+  const auto scan = transaction_.get_reader().open_latest_scan(table, range);
   for (transaction::TableRow scanned; scan->read_row(scanned);) {
     if (matches_identity(scanned.values)) {
       if (auto row = lock_key(scanned.key); row && matches_identity(row->values)) {

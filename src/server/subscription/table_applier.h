@@ -47,12 +47,14 @@ class TableApplier {
   bool delete_row(SourceRow old_row);
 
  private:
-  void choose_index();
   void fire_after_triggers();
   types::Value parse_field(SourceRow row, size_t index) const;
   std::optional<transaction::LockedRow> lock_row(SourceRow old_row,
                                                  catalog::RowOperation operation);
-  bool matches_identity(const types::Row& values) const;
+  // `table` is the target or a partition, and `identity_row` has its columns.
+  std::optional<transaction::LockedRow> lock_matching_row(
+      const catalog::Table& table, const std::vector<catalog::AttributeNumber>& identity_columns,
+      const types::Row& identity_row, catalog::RowOperation operation);
 
   const SourceTable& source_;
   sql::SessionContext& session_;
@@ -67,9 +69,7 @@ class TableApplier {
   sql::TableWriter writer_;
   std::vector<sql::Assignment> assignments_;
 
-  // The identity includes the first `range_.equal_values.size()` columns of `range_.index`.
-  transaction::ScanRange range_;
-  bool has_primary_key_identity_ = false;
+  std::vector<catalog::AttributeNumber> identity_columns_;
   types::Row identity_row_;                     // Only the identity columns are set.
   std::array<bool, 2> is_operation_checked_{};  // By RowOperation.
 };

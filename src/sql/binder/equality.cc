@@ -38,11 +38,11 @@ auto list_members(const CommonTable& table) {
 }
 
 auto list_members(const FromItem& item) {
-  return std::tie(item.kind, item.variables, item.table, item.locks_rows, item.wait_policy,
-                  item.lock_mode, item.virtual_table, item.functions, item.has_ordinality,
-                  item.rows, item.query, item.right_queries, item.set_operator,
-                  item.keeps_duplicates, item.common_table, item.children, item.join_kind,
-                  item.condition);
+  return std::tie(item.kind, item.variables, item.table, item.partitions.catalog_instance_id,
+                  item.locks_rows, item.wait_policy, item.lock_mode, item.virtual_table,
+                  item.functions, item.has_ordinality, item.rows, item.query, item.right_queries,
+                  item.set_operator, item.keeps_duplicates, item.common_table, item.children,
+                  item.join_kind, item.condition);
 }
 
 auto list_members(const Query& query) {

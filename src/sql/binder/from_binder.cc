@@ -3,6 +3,7 @@
 
 #include "sql/binder/column_name.h"
 #include "sql/binder/index_binder.h"
+#include "sql/binder/partition_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/binder/routine_binder.h"
 #include "sql/binder/view_binder.h"
@@ -161,8 +162,11 @@ std::optional<FromItem> find_catalog_relation(const Node& node, ScopeRelation& r
   if (match.table->is_view()) {
     item = expand_view(*match.table, relation, scope);
   } else {
-    relation.columns = allocate_table_row(*item.table, item.variables, scope);
+    allocate_relation_row(*item.table, item.variables, relation, scope);
     item.indexes = bind_indexes(*item.table, relation.columns, state);
+    if (match.table->is_partitioned()) {
+      bind_partitions(item, relation, node["inh"].get_boolean(), state);
+    }
     if (item.table->has_row_security && environment.session != nullptr) {
       SecuredReference& reference =
           state.secured_references.emplace_back(item.table->oid, state.enclosing_view_oids.back());

@@ -89,27 +89,34 @@ bool contains_all(const std::vector<Expression>& set, const std::vector<Expressi
 
 }  // namespace
 
+void append_bound_index(BoundIndexes& indexes, const catalog::Table& table,
+                        const catalog::Index& index, const std::vector<OutputColumn>& columns,
+                        BindState& state) {
+  if (!index.has_expressions()) {
+    return;
+  }
+  // The text of an index is no part of a view that reads the table.
+  const ScopedValue expanding_views(state.expanding_views, {});
+  const ScopedValue view_sources(state.view_sources, {});
+  Scope scope(state);
+  scope.add_relation({.name = table.name, .columns = columns});
+  BoundIndex bound = bind_index(table, index, scope);
+  const auto has_other_keys = [&](const Expression& expression) {
+    // The migration verifies or rebuilds an index with such a cast.
+    return (!index.has_verified_keys && has_cast_to_seconds(expression)) ||
+           has_overridden_abbreviation(expression, state) || compares_vectors(expression);
+  };
+  if (std::ranges::none_of(bound.keys, has_other_keys) &&
+      !(bound.predicate && has_other_keys(*bound.predicate))) {
+    indexes.push_back(std::move(bound));
+  }
+}
+
 BoundIndexes bind_indexes(const catalog::Table& table, const std::vector<OutputColumn>& columns,
                           BindState& state) {
   BoundIndexes indexes;
   for (const catalog::Index& index : table.indexes) {
-    if (index.has_expressions()) {
-      // The text of an index is no part of a view that reads the table.
-      const ScopedValue expanding_views(state.expanding_views, {});
-      const ScopedValue view_sources(state.view_sources, {});
-      Scope scope(state);
-      scope.add_relation({.name = table.name, .columns = columns});
-      BoundIndex bound = bind_index(table, index, scope);
-      const auto has_other_keys = [&](const Expression& expression) {
-        // The migration verifies or rebuilds an index with such a cast.
-        return (!index.has_verified_keys && has_cast_to_seconds(expression)) ||
-               has_overridden_abbreviation(expression, state) || compares_vectors(expression);
-      };
-      if (std::ranges::none_of(bound.keys, has_other_keys) &&
-          !(bound.predicate && has_other_keys(*bound.predicate))) {
-        indexes.push_back(std::move(bound));
-      }
-    }
+    append_bound_index(indexes, table, index, columns, state);
   }
   return indexes;
 }

@@ -9,6 +9,11 @@ namespace walshift::sql {
 BoundIndexes bind_indexes(const catalog::Table& table, const std::vector<OutputColumn>& columns,
                           BindState& state);
 
+// Likewise for one index, or for a partition key.
+void append_bound_index(BoundIndexes& indexes, const catalog::Table& table,
+                        const catalog::Index& index, const std::vector<OutputColumn>& columns,
+                        BindState& state);
+
 // See BoundStatement::needs_literals.
 bool has_parameter_for_index_constant(const Expression& condition, const BindState& state);
 

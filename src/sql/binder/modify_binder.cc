@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/binder/index_binder.h"
+#include "sql/binder/partition_binder.h"
 #include "sql/binder/query_binder.h"
 #include "sql/functions/sequence_functions.h"
 #include "sql/parser/parser.h"
@@ -69,6 +70,7 @@ ModifyTarget bind_target(const Node& node, Scope& scope) {
   target.table = item.table;
   target.indexes = item.indexes;
   target.old_row = target.new_row = item.variables;
+  bind_target_partitions(target, item, scope.state.environment.catalog);
   return target;
 }
 
@@ -94,14 +96,14 @@ std::optional<Expression> bind_target_condition(const Node& node, const ModifyTa
 // refer to it. `assignments` is null for an INSERT.
 void bind_new_row(ModifyTarget& target, const std::vector<Assignment>* assignments, Scope& scope) {
   const Table& table = *target.table;
-  scope.relations[0].columns = allocate_table_row(table, target.new_row, scope);
+  allocate_relation_row(table, target.new_row, scope.relations[0], scope);
   const ScopedValue names(scope.state.named_sequence_oids, {});
   const ScopedValue independence(scope.state.is_session_independent, true);
   Scope row_scope(scope.state);
   row_scope.add_relation({.name = table.name, .columns = scope.relations[0].columns});
   const ScopedValue is_stored(scope.state.is_stored_expression, true);
   const auto is_assigned = [&](size_t number) {
-    return assignments == nullptr || !table.triggers.empty() ||  // A trigger can set any column.
+    return assignments == nullptr || target.has_triggers() ||  // A trigger can set any column.
            std::ranges::count(*assignments, number - 1, &Assignment::column_index) > 0;
   };
   for (const Column& column : table.columns) {

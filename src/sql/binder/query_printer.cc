@@ -343,7 +343,8 @@ std::string Printer::print_from_item(const Node& node, std::span<const ScopeRela
   if (table != nullptr) {
     // A WITH query can have the same name.
     const bool is_hidden = std::ranges::count(common_table_names_, table->name) > 0;
-    text = catalog.format_table_name(
+    text = node["inh"] ? "" : "ONLY ";
+    text += catalog.format_table_name(
         *table, is_hidden ? std::span<const std::string>() : options_.environment.search_path);
     former_names =
         list_former_names(*table, *source, column_names, column_aliases.size(), enclosing_joins_);

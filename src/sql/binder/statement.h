@@ -16,8 +16,14 @@
 #include "types/time_zone.h"
 
 // The binder's output. Immutable once returned, and therefore shareable between threads.
+namespace walshift::catalog {
+class Catalog;
+class PartitionTree;
+}  // namespace walshift::catalog
+
 namespace walshift::sql {
 
+class PartitionChecks;
 struct Modification;
 struct VirtualTable;
 
@@ -60,6 +66,17 @@ struct BoundIndex {
 };
 using BoundIndexes = std::vector<BoundIndex>;
 
+// The partitions of a table in the catalog that a statement was bound with.
+struct BoundPartitions {
+  BoundPartitions() = default;
+  BoundPartitions(const catalog::Catalog& catalog, Oid table_oid);
+
+  std::shared_ptr<const catalog::PartitionTree> tree;  // Null for other tables, and with ONLY.
+  uint64_t catalog_instance_id = 0;
+  uint64_t catalog_version = 0;
+  bool is_written = false;
+};
+
 enum class FromKind : uint8_t {
   kTable,
   kVirtualTable,
@@ -79,13 +96,15 @@ enum class SetOperator : uint8_t { kUnion, kIntersect, kExcept };
 
 struct FromItem {
   FromKind kind = FromKind::kTable;
-  // Receives each row; for kTable, one variable per element of Table::columns. Empty for kJoin.
+  // Receives each row; for kTable, one variable per element of Table::columns, and if it is
+  // partitioned one more for tableoid. Empty for kJoin.
   VariableRange variables;
   std::shared_ptr<const catalog::Table> table;
   bool locks_rows = false;  // kTable: FOR UPDATE or a weaker row lock.
   transaction::WaitPolicy wait_policy = transaction::WaitPolicy::kWait;
   transaction::RowLockMode lock_mode = transaction::RowLockMode::kKeyShare;
-  BoundIndexes indexes;  // kTable
+  BoundIndexes indexes;  // kTable. Includes the partition keys and the indexes of partitions.
+  BoundPartitions partitions;
   const VirtualTable* virtual_table = nullptr;
   // kFunction: advanced together and padded with NULL.
   std::vector<RowFunction> functions;
@@ -228,6 +247,13 @@ struct ModifyTarget {
   std::vector<Assignment> generated_values;  // On new_row. Omits those that cannot change.
   std::vector<OutputColumn> returning;
   std::vector<std::shared_ptr<const CommonTable>> common_tables;
+
+  // For a partitioned table. The variable after each of its rows has tableoid.
+  BoundPartitions partitions;
+  std::shared_ptr<PartitionChecks> partition_checks;
+  std::shared_ptr<const catalog::PartitionTree> enclosing_tree;  // For a partition: the root's.
+
+  bool has_triggers() const;  // Includes those of its partitions.
 };
 
 struct OnConflict {

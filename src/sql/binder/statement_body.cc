@@ -1,5 +1,7 @@
 #include "sql/binder/statement_body.h"
 
+#include "catalog/partition_tree.h"
+
 namespace walshift::sql {
 
 std::vector<const StatementBody*> list_bodies(const BoundStatement& statement) {
@@ -26,13 +28,19 @@ FromItem make_target_item(const StatementBody& body) {
   if (target == nullptr || std::holds_alternative<Insert>(body)) {
     return {};
   }
-  return {.variables = target->old_row,
+  return {.variables = {target->old_row.first,
+                        target->old_row.count + (target->table->is_partitioned() ? 1 : 0)},
           .table = target->table,
           .locks_rows = true,
           .lock_mode = std::holds_alternative<Delete>(body)
                            ? transaction::RowLockMode::kUpdate
                            : transaction::RowLockMode::kNoKeyUpdate,
-          .indexes = target->indexes};
+          .indexes = target->indexes,
+          .partitions = target->partitions};
+}
+
+bool ModifyTarget::has_triggers() const {
+  return partitions.tree != nullptr ? partitions.tree->has_triggers() : !table->triggers.empty();
 }
 
 }  // namespace walshift::sql

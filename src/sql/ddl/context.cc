@@ -111,10 +111,13 @@ void Context::require_cascade(bool is_cascade, std::string_view object,
 }
 
 void Context::check_table_not_in_use(const catalog::Table& table, std::string_view command) const {
+  const auto is_read = [&](const catalog::Table* read_table) {
+    return std::ranges::any_of(session_.get_table_readers(), [&](const TableReader* reader) {
+      return reader->is_reading_table(read_table->oid);
+    });
+  };
   if (!table.is_view() &&
-      std::ranges::any_of(session_.get_table_readers(), [&](const TableReader* reader) {
-        return reader->is_reading_table(table.oid);
-      })) {
+      std::ranges::any_of(get_transaction().get_catalog()->list_lineage(table), is_read)) {
     throw Error(sql_state::kObjectInUse,
                 "cannot {} \"{}\" because it is being used by active queries in this session",
                 command, table.name);

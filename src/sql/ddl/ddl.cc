@@ -10,6 +10,7 @@
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/partition_commands.h"
 #include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/trigger.h"
@@ -71,6 +72,10 @@ std::string execute_lock_table(const Node& statement, Context& context) {
     }
     if (locked.table->is_view()) {
       throw_unsupported("LOCK of a view");
+    }
+    if (locked.table->is_partitioned() && relation["inh"]) {
+      ddl::lock_partition_tree(locked.table->oid, mode, context,
+                               statement["nowait"] ? WaitPolicy::kError : WaitPolicy::kWait);
     }
   }
   return "LOCK TABLE";

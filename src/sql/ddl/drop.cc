@@ -1,13 +1,17 @@
 #include <absl/algorithm/container.h>
 
+#include <ranges>
+
 #include "sql/ddl/composite_type.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/partition_commands.h"
 #include "sql/ddl/routine.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/statements.h"
+#include "sql/ddl/table_editor.h"
 #include "sql/ddl/trigger.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/statement_name.h"
@@ -15,10 +19,18 @@
 namespace walshift::sql::ddl {
 namespace {
 
-// The caller holds the lock of `sequence`.
-void drop_sequence(const catalog::Sequence& sequence, bool is_cascade, Context& context) {
+// The caller holds the lock of `sequence`. With `is_owner_dropped`, the partitions of its table
+// lose the column or identity too.
+void drop_sequence(const catalog::Sequence& sequence, bool is_cascade, Context& context,
+                   bool is_owner_dropped = false) {
   edit_dependent_defaults(
       sequence, context, [&](const catalog::Table& table, catalog::Column& column) {
+        if (is_owner_dropped && table.oid != sequence.owner_table_oid &&
+            std::ranges::count(context.get_catalog().list_lineage(table), sequence.owner_table_oid,
+                               &catalog::Table::oid) > 0) {
+          column.identity = catalog::Identity::kNone;
+          return column.default_expression.clear();
+        }
         context.require_cascade(
             is_cascade && column.identity == catalog::Identity::kNone, "sequence " + sequence.name,
             fmt::format("default value for column {} of table {}", column.name, table.name));
@@ -31,8 +43,25 @@ std::string describe_table(const catalog::Table& table) {
   return fmt::format("{} {}", get_kind_name(table.get_kind()), table.name);
 }
 
+// Returns the locked tables `oids`, each after its partitions, which it locks.
+std::vector<Oid> add_partitions(const std::vector<Oid>& oids, Context& context) {
+  std::vector<Oid> result;
+  std::set<Oid> seen_oids;
+  for (const Oid oid : oids) {
+    const catalog::Table* table = context.get_catalog().find_table(oid);
+    if (table != nullptr && table->partition_bound) {
+      context.lock_relation(table->partition_bound->table_oid, LockMode::kShareUpdateExclusive);
+    }
+    std::ranges::copy_if(
+        lock_partition_tree(oid, LockMode::kAccessExclusive, context) | std::views::reverse,
+        std::back_inserter(result), [&](Oid each) { return seen_oids.insert(each).second; });
+  }
+  return result;
+}
+
 // The caller holds the tables' locks.
-void drop_tables(const std::vector<Oid>& oids, bool is_cascade, Context& context) {
+void drop_tables(const std::vector<Oid>& table_oids, bool is_cascade, Context& context) {
+  const std::vector<Oid> oids = add_partitions(table_oids, context);
   const catalog::Catalog& old_catalog = context.get_catalog();
   // A function's signature needs its types, so it goes before the tables.
   for (const Oid oid : oids) {
@@ -63,6 +92,11 @@ void drop_tables(const std::vector<Oid>& oids, bool is_cascade, Context& context
 void drop_index(const catalog::Relation& relation, bool is_cascade, Context& context) {
   catalog::Table table = *relation.table;
   const catalog::Index& index = *relation.index;
+  if (index.inherited_oid != kInvalidOid) {
+    throw Error(sql_state::kDependentObjectsStillExist,
+                "cannot drop index {} because index {} requires it", index.name,
+                context.get_catalog().find_relation(index.inherited_oid).index->name);
+  }
   if (index.constraint_oid != kInvalidOid) {
     throw Error(sql_state::kDependentObjectsStillExist,
                 "cannot drop index {0} because constraint {0} on table {1} requires it", index.name,
@@ -73,7 +107,7 @@ void drop_index(const catalog::Relation& relation, bool is_cascade, Context& con
   std::erase_if(table.indexes, [&](const catalog::Index& other) {
     return other.oid == index.oid || other.replaced_oid == index.oid;
   });
-  context.put_object(std::move(table));
+  put_inherited_table(std::move(table), LockMode::kAccessExclusive, is_cascade, context);
   drop_referencing_keys(*relation.table, index.oid, "index " + index.name, is_cascade, context);
 }
 
@@ -147,7 +181,7 @@ void drop_owned_sequences(Oid table_oid, catalog::AttributeNumber column, bool i
   for (const catalog::Sequence& sequence : open_owned_sequences(table_oid, column, context)) {
     if (default_expression.empty() ||
         default_expression == format_sequence_reference(sequence, context.get_catalog())) {
-      drop_sequence(sequence, is_cascade, context);
+      drop_sequence(sequence, is_cascade, context, /*is_owner_dropped=*/true);
     }
   }
 }
@@ -168,12 +202,16 @@ std::string execute_drop(const Node& statement, Context& context) {
   std::vector<Oid> table_oids;
   for (const Node& object : statement["objects"]) {
     if (kind == "TABLE" || kind == "VIEW") {
+      lock_partitioned_table(make_qualified_name(object.get_strings()), context);
       if (const catalog::Relation relation =
               open_relation(object, kind == "VIEW" ? RelationKind::kView : RelationKind::kTable)) {
         table_oids.push_back(relation.table->oid);
       }
     } else if (kind == "INDEX") {
       if (const catalog::Relation relation = open_relation(object, RelationKind::kIndex)) {
+        if (is_concurrent && relation.table->is_partitioned()) {
+          throw_unsupported("DROP INDEX CONCURRENTLY for a partitioned index");
+        }
         drop_index(relation, is_cascade, context);
       }
     } else if (kind == "SEQUENCE") {

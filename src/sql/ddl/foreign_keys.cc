@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "runtime/task.h"
+#include "sql/ddl/partition_commands.h"
+#include "sql/ddl/table_editor.h"
 #include "sql/executor/foreign_keys.h"
 #include "types/cast.h"
 
@@ -19,7 +21,7 @@ using Columns = std::vector<catalog::AttributeNumber>;
 // Without `columns`, returns the primary key.
 const catalog::Index& resolve_parent_index(const Table& parent, const Columns& columns) {
   if (columns.empty()) {
-    if (!parent.primary_key) {
+    if (!parent.primary_key || !parent.primary_key->is_valid) {
       throw Error(sql_state::kUndefinedObject,
                   "there is no primary key for referenced table \"{}\"", parent.name);
     }
@@ -55,16 +57,6 @@ void check_key_types(const ForeignKey& key, Oid child_type, Oid parent_type) {
       .with_detail(fmt::format("Key columns are of incompatible types: {}.", type_names));
 }
 
-// Stores `parent` even if it lists `child_oid` already: the new version makes a REPEATABLE READ
-// writer whose snapshot lacks the key fail.
-void register_child(Table parent, Oid child_oid, Context& context) {
-  std::erase_if(parent.child_oids, [&](Oid oid) {
-    return oid == child_oid || context.get_catalog().find_table(oid) == nullptr;
-  });
-  parent.child_oids.push_back(child_oid);
-  context.put_object(std::move(parent));
-}
-
 void check_no_generated_column_is_set(const Table& child, const ForeignKey& key) {
   using enum catalog::ReferentialAction;
   const bool sets_columns = (key.update_action != kNoAction && key.update_action != kRestrict) ||
@@ -78,11 +70,25 @@ void check_no_generated_column_is_set(const Table& child, const ForeignKey& key)
   }
 }
 
-auto make_dependency_test(Oid parent_oid, Oid index_oid) {
-  return [=](const ForeignKey& key) {
-    return key.parent_oid == parent_oid &&
+// A key to a partitioned table also depends on its partitions. An inherited key follows its
+// original.
+auto make_dependency_test(const Table& parent, Oid index_oid, Context& context) {
+  return [index_oid, lineage = context.get_catalog().list_lineage(parent)](const ForeignKey& key) {
+    return key.inherited_oid == kInvalidOid &&
+           std::ranges::count(lineage, key.parent_oid, &Table::oid) > 0 &&
            (index_oid == kInvalidOid || key.parent_index_oid == index_oid);
   };
+}
+
+// Appends the key `key_oid` of `table`, and its copies in the partitions.
+void append_inherited_keys(const Table& table, Oid key_oid, const catalog::Catalog& catalog,
+                           std::vector<Oid>& key_oids) {
+  key_oids.push_back(key_oid);
+  for (const catalog::TablePtr& partition : catalog.list_partitions(table.oid)) {
+    const auto key =
+        std::ranges::find(partition->foreign_keys, key_oid, &ForeignKey::inherited_oid);
+    append_inherited_keys(*partition, key->oid, catalog, key_oids);
+  }
 }
 
 // Returns the keys with that name in the first schema that has such a constraint.
@@ -103,10 +109,12 @@ std::vector<Oid> resolve_deferrable_keys(const Node& range_variable, bool is_def
       is_found = true;
       const auto key = std::ranges::find(table->foreign_keys, name, &ForeignKey::name);
       if (key != table->foreign_keys.end() && key->is_deferrable) {
-        key_oids.push_back(key->oid);
+        append_inherited_keys(*table, key->oid, catalog, key_oids);
       } else if (const catalog::Trigger* trigger = table->find_trigger(name);
                  trigger != nullptr && trigger->is_deferrable) {
-        key_oids.push_back(trigger->constraint_oid);
+        for (const catalog::TablePtr& partition : catalog.list_tree_tables(oid)) {
+          key_oids.push_back(partition->find_trigger(name)->constraint_oid);
+        }
       } else if (is_deferred) {
         throw Error(sql_state::kWrongObjectType, "constraint \"{}\" is not deferrable", name);
       }
@@ -119,6 +127,21 @@ std::vector<Oid> resolve_deferrable_keys(const Node& range_variable, bool is_def
 }
 
 }  // namespace
+
+// Stores each table even if it lists `child_oid` already: the new version makes a REPEATABLE READ
+// writer whose snapshot lacks the key fail.
+void register_child(Oid parent_oid, Oid child_oid, Context& context,
+                    transaction::WaitPolicy policy) {
+  for (const Oid table_oid :
+       lock_partition_tree(parent_oid, LockMode::kShareRowExclusive, context, policy)) {
+    Table parent = *context.get_catalog().find_table(table_oid);
+    std::erase_if(parent.child_oids, [&](Oid oid) {
+      return oid == child_oid || context.get_catalog().find_table(oid) == nullptr;
+    });
+    parent.child_oids.push_back(child_oid);
+    context.put_object(std::move(parent));
+  }
+}
 
 std::string execute_set_constraints(const Node& statement, Context& context) {
   ConstraintModes& modes = context.get_session().get_deferred_checks().modes;
@@ -137,7 +160,7 @@ std::string execute_set_constraints(const Node& statement, Context& context) {
 }
 
 void validate_key(const Table& child, const ForeignKey& key, Context& context, bool checks_rows) {
-  context.lock_relation(key.parent_oid, LockMode::kShareRowExclusive);
+  lock_partition_tree(key.parent_oid, LockMode::kShareRowExclusive, context);
   const Table& parent = *context.get_catalog().find_table(key.parent_oid);
   for (size_t i = 0; i < key.columns.size(); ++i) {
     check_key_types(key, child.get_column(key.columns[i]).type.oid,
@@ -202,8 +225,7 @@ void add_foreign_key(Oid table_oid, const ForeignKeyDefinition& definition, Cont
   check_constraint_name(child, key.name);
   child.foreign_keys.push_back(key);
   context.put_object(child);
-  // Looked up again, because the parent can be the child.
-  register_child(*context.get_catalog().find_table(parent.oid), table_oid, context);
+  register_child(parent.oid, table_oid, context);
   validate_key(child, key, context);
 }
 
@@ -219,9 +241,12 @@ void revalidate_foreign_keys(const Table& table, catalog::AttributeNumber column
       continue;
     }
     for (const Table* child : open_child_tables(table, index->oid, context)) {
-      for (const ForeignKey& key : child->foreign_keys) {
-        if (key.parent_index_oid == index->oid) {
-          validate_key(*child, key, context, has_new_values);
+      for (const Oid oid : lock_partition_tree(child->oid, LockMode::kAccessExclusive, context)) {
+        const Table& referencing_table = *context.get_catalog().find_table(oid);
+        for (const ForeignKey& key : referencing_table.foreign_keys) {
+          if (key.parent_index_oid == index->oid) {
+            validate_key(referencing_table, key, context, has_new_values);
+          }
         }
       }
     }
@@ -231,8 +256,8 @@ void revalidate_foreign_keys(const Table& table, catalog::AttributeNumber column
 std::vector<const Table*> open_child_tables(const Table& parent, Oid index_oid, Context& context) {
   const auto find_child = [&](Oid oid) {
     const Table* child = context.get_catalog().find_table(oid);
-    return child != nullptr &&
-                   absl::c_any_of(child->foreign_keys, make_dependency_test(parent.oid, index_oid))
+    return child != nullptr && absl::c_any_of(child->foreign_keys,
+                                              make_dependency_test(parent, index_oid, context))
                ? child
                : nullptr;
   };
@@ -250,7 +275,7 @@ std::vector<const Table*> open_child_tables(const Table& parent, Oid index_oid, 
 
 void drop_referencing_keys(const Table& parent, Oid index_oid, std::string_view object,
                            bool is_cascade, Context& context) {
-  const auto is_dependent = make_dependency_test(parent.oid, index_oid);
+  const auto is_dependent = make_dependency_test(parent, index_oid, context);
   for (const Table* old_child : open_child_tables(parent, index_oid, context)) {
     Table child = *old_child;
     for (const ForeignKey& key : child.foreign_keys) {
@@ -260,7 +285,7 @@ void drop_referencing_keys(const Table& parent, Oid index_oid, std::string_view 
       }
     }
     std::erase_if(child.foreign_keys, is_dependent);
-    context.put_object(std::move(child));
+    put_inherited_table(std::move(child), LockMode::kAccessExclusive, is_cascade, context);
   }
 }
 

@@ -17,6 +17,10 @@ struct ForeignKeyDefinition {
 // Adds a key to a stored table, and checks the table's rows unless the key is NOT VALID.
 void add_foreign_key(Oid table_oid, const ForeignKeyDefinition& definition, Context& context);
 
+// Locks the table `parent_oid` and its partitions, and adds `child_oid` to their child_oids.
+void register_child(Oid parent_oid, Oid child_oid, Context& context,
+                    transaction::WaitPolicy policy = transaction::WaitPolicy::kWait);
+
 // Locks the parent against writers, and checks the key's types and, unless it is NOT VALID or
 // `checks_rows` is false, its rows.
 void validate_key(const catalog::Table& child, const catalog::ForeignKey& key, Context& context,

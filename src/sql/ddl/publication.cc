@@ -238,6 +238,18 @@ void remove_members(Publication& publication, const Publication& members,
   }
 }
 
+void check_partitioned_entries(const Publication& publication, const catalog::Catalog& catalog) {
+  for (const PublicationTable& entry : publication.tables) {
+    if (const catalog::Table& table = *catalog.find_table(entry.table_oid);
+        table.is_partitioned() && is_restricted(entry) && !publication.is_via_partition_root) {
+      throw Error(sql_state::kInvalidParameterValue,
+                  "a WHERE clause or column list for partitioned table \"{}\" needs "
+                  "publish_via_partition_root",
+                  table.name);
+    }
+  }
+}
+
 void reserve_publication_name(std::string_view name, Context& context) {
   context.lock_publications();
   if (context.get_catalog().find_publication(name) != nullptr) {
@@ -274,6 +286,7 @@ std::string execute_create_publication(const Node& statement, Context& context) 
   apply_options(publication, statement["options"], context);
   add_members(publication, members, context.get_catalog());
   check_publication_scope(publication, context.get_authorizer());
+  check_partitioned_entries(publication, context.get_catalog());
   context.put_object(std::move(publication));
   return "CREATE PUBLICATION";
 }
@@ -298,6 +311,7 @@ std::string execute_alter_publication(const Node& statement, Context& context) {
     }
     add_members(publication, members, context.get_catalog());
   }
+  check_partitioned_entries(publication, context.get_catalog());
   context.put_object(std::move(publication));
   return "ALTER PUBLICATION";
 }

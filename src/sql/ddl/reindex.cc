@@ -54,7 +54,7 @@ void rebuild_index(catalog::Table table, Oid index_oid, const Options& options, 
       context.lock_name(table.schema_oid, candidate, LockMode::kAccessExclusive);
       return !context.get_catalog().find_relation(table.schema_oid, candidate);
     });
-    copy.constraint_oid = kInvalidOid;
+    copy.constraint_oid = copy.inherited_oid = kInvalidOid;
     copy.is_valid = false;
     copy.rebuilt_oid = index_oid;
     index = &table.indexes.emplace_back(std::move(copy));
@@ -105,13 +105,33 @@ void rebuild_indexes(const catalog::Table& table, Oid index_oid, const Options& 
   }
 }
 
+// Rebuilds the partitions of a partitioned index, or with kInvalidOid of all indexes of the table,
+// each in its own transaction.
+void rebuild_partitions(Oid table_oid, Oid index_oid, const Options& options, Context& context) {
+  for (const catalog::TablePtr& partition : context.get_catalog().list_partitions(table_oid)) {
+    const catalog::Index* index =
+        index_oid != kInvalidOid ? partition->find_inherited_index(index_oid) : nullptr;
+    if (index_oid != kInvalidOid && index == nullptr) {
+      continue;
+    }
+    const Oid inherited_oid = index != nullptr ? index->oid : kInvalidOid;
+    if (partition->is_partitioned()) {
+      rebuild_partitions(partition->oid, inherited_oid, options, context);
+    } else if (const catalog::Table* table =
+                   restart_and_lock_table(partition->oid, options, context)) {
+      rebuild_indexes(*table, inherited_oid, options, context);
+    }
+  }
+}
+
 // Rebuilds the tables of a schema, or with kInvalidOid of all, each in its own transaction.
 void rebuild_schema(Oid schema_oid, const Options& options, Context& context) {
   context.get_authorizer().check_privilege(schema_oid != kInvalidOid ? schema_oid : kDatabaseOid,
                                            privilege::kOwnership);
   std::vector<Oid> table_oids;
   for (const auto& [oid, table] : context.get_catalog().list_tables()) {
-    if ((schema_oid == kInvalidOid || table->schema_oid == schema_oid) && !table->indexes.empty()) {
+    if ((schema_oid == kInvalidOid || table->schema_oid == schema_oid) && !table->indexes.empty() &&
+        table->has_rows()) {
       table_oids.push_back(oid);
     }
   }
@@ -138,8 +158,13 @@ std::string execute_reindex(const Node& statement, Context& context) {
         read_range_variable(statement["relation"]),
         is_index ? RelationKind::kIndex : RelationKind::kTable, get_lock_mode(options), false,
         privilege::kOwnership, choose_wait_policy(options.is_concurrent));
-    rebuild_indexes(*relation.table, is_index ? relation.index->oid : kInvalidOid, options,
-                    context);
+    const Oid index_oid = is_index ? relation.index->oid : kInvalidOid;
+    if (relation.table->is_partitioned()) {
+      check_outside_transaction_block("REINDEX of a partitioned table or index", context);
+      rebuild_partitions(relation.table->oid, index_oid, options, context);
+    } else {
+      rebuild_indexes(*relation.table, index_oid, options, context);
+    }
   } else if (kind == "REINDEX_OBJECT_SCHEMA") {
     check_outside_transaction_block("REINDEX SCHEMA", context);
     rebuild_schema(context.open_schema(name).oid, options, context);

@@ -8,6 +8,7 @@
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/partition_commands.h"
 #include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
@@ -80,13 +81,36 @@ int get_command_pass(const Node& command) {
 }
 constexpr int kPassCount = 4;
 
+// A partition derives the effects of the other commands from its partitioned table's definition.
+void repeat_column_commands(const Node& statement, TableEditor& editor, bool has_new_columns) {
+  constexpr std::string_view kRepeatedTypes[] = {"AT_ColumnDefault", "AT_DropNotNull",
+                                                 "AT_AlterColumnType", "AT_DropExpression"};
+  for (const int pass : has_new_columns ? std::vector{3} : std::vector{0, 1}) {
+    for (const Node& command : statement["cmds"]) {
+      if (get_command_pass(command) == pass &&
+          (absl::c_linear_search(kRepeatedTypes, command["subtype"].get_string()) ||
+           is_column_option_command(command))) {
+        apply_table_command(command, editor);
+      }
+    }
+  }
+}
+
+bool reaches_partitions(const Node& command, bool is_only) {
+  const std::string& type = command["subtype"].get_string();
+  return is_only ? type == "AT_DropConstraint" || type == "AT_SetNotNull" ||
+                       command["def"]["contype"].get_string() == "CONSTR_PRIMARY"
+                 : type != "AT_ReplicaIdentity" && !type.ends_with("RelOptions");
+}
+
 // Returns PostgreSQL's lock mode, also for the commands that are refused.
 LockMode get_command_lock_mode(const Node& command) {
   constexpr std::string_view kOnlineTypes[] = {"AT_ClusterOn",       "AT_DropCluster",
                                                "AT_ResetRelOptions", "AT_SetRelOptions",
                                                "AT_SetStatistics",   "AT_ValidateConstraint"};
   const std::string& type = command["subtype"].get_string();
-  if (absl::c_linear_search(kOnlineTypes, type) || is_column_option_command(command)) {
+  if (absl::c_linear_search(kOnlineTypes, type) || is_partition_command(command) ||
+      is_column_option_command(command)) {
     return LockMode::kShareUpdateExclusive;
   }
   return is_trigger_command(command) || (type == "AT_AddConstraint" &&
@@ -95,9 +119,17 @@ LockMode get_command_lock_mode(const Node& command) {
              : LockMode::kAccessExclusive;
 }
 
-// Accepts only storage parameters, which have no effect.
+// Accepts ATTACH PARTITION, and storage parameters, which have no effect.
 std::string execute_alter_index(const Node& statement, Context& context) {
   for (const Node& command : statement["cmds"]) {
+    if (is_partition_command(command)) {
+      execute_partition_command(
+          command,
+          context.open_relation(read_range_variable(statement["relation"]), RelationKind::kIndex,
+                                LockMode::kShareUpdateExclusive),
+          context);
+      return "ALTER INDEX";
+    }
     if (!command["subtype"].get_string().ends_with("RelOptions")) {
       throw_unsupported("this form of ALTER INDEX");
     }
@@ -123,18 +155,30 @@ void check_alterable(const catalog::Relation& relation, const Node& statement) {
               statement["relation"]["relname"].get_string());
 }
 
-// Returns the named tables, followed by those that CASCADE adds.
+// Returns the named tables, followed by those that CASCADE adds, each with its partitions.
 std::vector<Oid> lock_truncated_tables(const Node& statement, Context& context) {
   std::vector<Oid> oids;
+  std::set<Oid> seen_oids;
+  std::vector<Oid> requested_oids;  // Partitions need no privilege of their own.
   const auto add_table = [&](const catalog::Table& table) {
-    const bool is_new = !absl::c_linear_search(oids, table.oid);
+    const bool is_new = !seen_oids.contains(table.oid);
     if (is_new) {
-      oids.push_back(table.oid);
+      requested_oids.push_back(table.oid);
+      for (const Oid oid : lock_partition_tree(table.oid, LockMode::kAccessExclusive, context)) {
+        if (seen_oids.insert(oid).second) {
+          oids.push_back(oid);
+        }
+      }
     }
     return is_new;
   };
   for (const Node& relation : statement["relations"]) {
-    add_table(context.open_table(relation, LockMode::kAccessExclusive, privilege::kTruncate));
+    const catalog::Table& table =
+        context.open_table(relation, LockMode::kAccessExclusive, privilege::kTruncate);
+    if (table.is_partitioned() && !relation["inh"]) {
+      throw Error(sql_state::kWrongObjectType, "cannot truncate only a partitioned table");
+    }
+    add_table(table);
   }
   for (size_t visited_count = 0; visited_count < oids.size();) {
     const catalog::Table& parent = *context.get_catalog().find_table(oids[visited_count++]);
@@ -148,6 +192,9 @@ std::vector<Oid> lock_truncated_tables(const Node& statement, Context& context) 
                             child->name));
       }
     }
+  }
+  for (const Oid oid : requested_oids) {
+    context.get_authorizer().check_privilege(oid, privilege::kTruncate);
   }
   return oids;
 }
@@ -176,16 +223,20 @@ std::optional<catalog::Table> reserve_table(const Node& range_variable, const No
 }
 
 std::string execute_create_table(const Node& statement, Context& context) {
-  reject_fields(statement, {{"partbound", "PARTITION OF"},
-                            {"partspec", "PARTITION BY"},
-                            {"inhRelations", "INHERITS"},
-                            {"ofTypename", "CREATE TABLE OF"},
+  reject_fields(statement, {{"ofTypename", "CREATE TABLE OF"},
                             {"tablespacename", "TABLESPACE"},
                             {"accessMethod", "a table access method"}});
+  if (statement["inhRelations"] && !statement["partbound"]) {
+    throw_unsupported("INHERITS");
+  }
   std::optional<catalog::Table> table =
       reserve_table(statement["relation"], statement["oncommit"], statement["options"],
                     statement["if_not_exists"].get_boolean(), context);
   if (!table) {
+    return "CREATE TABLE";
+  }
+  if (statement["partbound"]) {
+    create_partition(*std::move(table), statement, context);
     return "CREATE TABLE";
   }
   TableEditor editor(context, std::move(*table));
@@ -214,6 +265,7 @@ std::string execute_create_table(const Node& statement, Context& context) {
       editor.copy_constraints(element);
     }
   }
+  editor.set_partition_key(statement);
   editor.apply_edits();
   return "CREATE TABLE";
 }
@@ -244,8 +296,22 @@ std::string execute_alter_table(const Node& statement, Context& context) {
           context.open_relation(read_range_variable(statement["relation"]), kAnyRelationKind,
                                 lock_mode, statement["missing_ok"].get_boolean(),
                                 privilege::kOwnership, choose_wait_policy(is_online))) {
+    if (const Node& command = statement["cmds"].at(0); is_partition_command(command)) {
+      execute_partition_command(command, relation, context);
+      return "ALTER TABLE";
+    }
     check_alterable(relation, statement);
     context.check_table_not_in_use(*relation.table, "ALTER TABLE");
+    TableEditor::Recursion recursion{.is_only = !statement["relation"]["inh"]};
+    for (const Node& command : statement["cmds"]) {
+      check_command_inheritance(command, *relation.table, recursion.is_only, context);
+      recursion.lock_mode =
+          reaches_partitions(command, recursion.is_only) ? lock_mode : recursion.lock_mode;
+      recursion.is_cascade |= has_cascade(command);
+    }
+    if (!recursion.is_only) {
+      recursion.repeat_commands = std::bind_front(repeat_column_commands, std::cref(statement));
+    }
     TableEditor editor(context, *relation.table);
     for (int pass = 0; pass < kPassCount; ++pass) {
       for (const Node& command : statement["cmds"]) {
@@ -254,7 +320,7 @@ std::string execute_alter_table(const Node& statement, Context& context) {
         }
       }
     }
-    editor.apply_edits();
+    editor.apply_edits(recursion);
   }
   return "ALTER TABLE";
 }
@@ -273,11 +339,17 @@ std::string execute_create_index(const Node& statement, Context& context) {
                           choose_wait_policy(is_concurrent))
            .table;
   context.check_table_not_in_use(table, "CREATE INDEX");
+  if (is_concurrent && table.is_partitioned()) {
+    throw Error(sql_state::kFeatureNotSupported,
+                "cannot create index on partitioned table \"{}\" concurrently", table.name);
+  }
   if (!statement["if_not_exists"] ||
       context.reserve_relation_name(table.schema_oid, statement["idxname"].get_string(), true)) {
     TableEditor editor(context, table);
     editor.add_index(statement);
-    editor.apply_edits();
+    editor.apply_edits(statement["relation"]["inh"]
+                           ? TableEditor::Recursion{LockMode::kShareRowExclusive}
+                           : TableEditor::Recursion{.is_only = true});
     if (is_concurrent) {
       build_index_concurrently(
           table.oid, context.get_catalog().find_table(table.oid)->indexes.back().oid, context);
@@ -358,14 +430,25 @@ std::string execute_rename(const Node& statement, Context& context) {
       table.name = new_name;
     }
     TableEditor editor(context, std::move(table));
+    TableEditor::Recursion recursion;
+    if (is_column || is_constraint) {
+      check_rename_inheritance(old_name, is_column, *relation.table, !statement["relation"]["inh"],
+                               context);
+      recursion.lock_mode = LockMode::kAccessExclusive;
+    }
     if (is_column) {
       editor.rename_column(old_name, new_name);
+      recursion.repeat_commands = [&](TableEditor& partition, bool has_new_columns) {
+        if (!has_new_columns) {
+          partition.rename_column(old_name, new_name);
+        }
+      };
     } else if (is_constraint) {
       editor.rename_constraint(old_name, new_name);
     } else if (relation.index != nullptr) {
       editor.rename_index(relation.index->name, new_name);
     }
-    editor.apply_edits();
+    editor.apply_edits(recursion);
   }
   return "ALTER " + keyword;
 }
@@ -376,7 +459,6 @@ std::string execute_truncate(const Node& statement, Context& context) {
                                            statement["restart_seqs"].get_boolean()};
   std::deque<TableTriggers> triggers;
   for (const Oid oid : truncation.table_oids) {
-    context.get_authorizer().check_privilege(oid, privilege::kTruncate);  // For CASCADE.
     triggers.emplace_back(context.get_catalog().share_table(oid), context.get_session());
   }
   for (TableTriggers& table_triggers : triggers) {

@@ -111,6 +111,8 @@ Error make_duplicate_column_error(const catalog::Table& table, std::string_view 
           table.name};
 }
 
+}  // namespace
+
 // In a column definition, each clause about deferral is a node that follows its constraint.
 void check_deferral_clauses(const Node& constraints) {
   std::set<std::string_view> types;  // Of the current constraint and its clauses.
@@ -129,8 +131,6 @@ void check_deferral_clauses(const Node& constraints) {
     }
   }
 }
-
-}  // namespace
 
 void check_column_type(std::string_view column_name, types::Type type) {
   const Oid base_type = types::get_scalar_type(type.oid);
@@ -274,6 +274,7 @@ void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool 
     return;
   }
   const catalog::AttributeNumber number = require_column(table_, name).number;
+  check_not_partition_key(table_.get_column(number), "drop");
   for (const std::string& dependent : list_generated_dependents(number)) {
     context_.require_cascade(is_cascade, fmt::format("column {} of table {}", name, table_.name),
                              fmt::format("column {} of table {}", dependent, table_.name));
@@ -421,6 +422,7 @@ void TableEditor::make_casts_explicit(catalog::AttributeNumber number) {
 
 void TableEditor::set_column_type(const std::string& name, const Node& definition) {
   catalog::Column& column = get_mutable_column(name);
+  check_not_partition_key(column, "alter");
   const types::Type type = resolve_column_type(name, definition, context_);
   for (const auto& [oid, publication] : context_.get_catalog().get_publications()) {
     if (references_column(*publication, table_.oid, column.number)) {

@@ -100,6 +100,9 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
 }
 
 void TableEditor::add_check(const Node& constraint) {
+  if (constraint["is_no_inherit"]) {
+    has_no_inherit_check_ = true;
+  }
   const Node& expression = constraint["raw_expr"];
   const StandaloneExpression bound = bind_check(expression);
   check_routine_schemas(bound, context_.get_session());
@@ -177,6 +180,9 @@ void TableEditor::check_no_primary_key() const {
 void TableEditor::add_key_using_index(const Node& constraint) {
   if (original_ == nullptr) {
     throw_unsupported("an existing index in CREATE TABLE");
+  }
+  if (table_.is_partitioned()) {
+    throw_unsupported("ADD CONSTRAINT ... USING INDEX on a partitioned table");
   }
   const std::string& index_name = constraint["indexname"].get_string();
   const catalog::Relation relation =

@@ -27,11 +27,42 @@ TableEditor::TableEditor(Context& context, catalog::Table table)
       original_(context.get_catalog().find_table(table.oid)),
       table_(std::move(table)) {}
 
-void TableEditor::apply_edits() {
+// A key can reference any table of the tree, so all of them are stored first.
+void TableEditor::apply_edits(const Recursion& recursion) {
+  std::deque<TableEditor> editors;
+  store_edits(recursion, editors);
+  apply_foreign_key_edits();
+  std::ranges::for_each(editors, &TableEditor::apply_foreign_key_edits);
+}
+
+void TableEditor::store_edits(const Recursion& recursion, std::deque<TableEditor>& editors) {
   check_column_names(table_);
   check_index_types();
   bind_generated_columns();
-  store_table();
+  if (!table_.is_partitioned()) {
+    return store_table();
+  }
+  if (has_no_inherit_check_) {
+    throw Error(sql_state::kInvalidTableDefinition,
+                "cannot add NO INHERIT constraint to partitioned table \"{}\"", table_.name);
+  }
+  check_unique_keys_include_partition_key();
+  if (recursion.is_only && !context_.get_catalog().list_partitions(table_.oid).empty()) {
+    const auto invalidate_if_new = [&](catalog::Index& index) {
+      index.is_valid &= original_->find_index(index.oid) != nullptr;
+    };
+    std::ranges::for_each(table_.indexes, invalidate_if_new);
+    if (table_.primary_key) {
+      invalidate_if_new(*table_.primary_key);
+    }
+  }
+  context_.put_object(table_);
+  if (recursion.lock_mode) {
+    edit_partitions(recursion, editors);
+  }
+}
+
+void TableEditor::apply_foreign_key_edits() {
   if (original_ != nullptr) {
     for (const catalog::Column& column : original_->columns) {
       const bool is_converted =
@@ -49,6 +80,9 @@ void TableEditor::apply_edits() {
         validate_foreign_key(table_, key, context_.get_session());
       }
     }
+  }
+  if (inheritance_) {
+    inherit_foreign_keys();
   }
   for (const ForeignKeyDefinition& definition : new_foreign_keys_) {
     add_foreign_key(table_.oid, definition, context_);
@@ -218,11 +252,26 @@ std::vector<std::string*> list_stored_expressions(catalog::Table& table) {
       expressions.push_back(&element.expression);
     }
   }
+  if (table.partition_key) {
+    for (catalog::IndexElement& element : table.partition_key->definition.elements) {
+      expressions.push_back(&element.expression);
+    }
+  }
   for (catalog::Trigger& trigger : table.triggers) {
     expressions.push_back(&trigger.condition);
   }
   std::erase_if(expressions, [](const std::string* text) { return text->empty(); });
   return expressions;
+}
+
+void put_inherited_table(catalog::Table table, LockMode lock_mode, bool is_cascade,
+                         Context& context) {
+  if (table.is_partitioned()) {
+    TableEditor(context, std::move(table))
+        .apply_edits({.lock_mode = lock_mode, .is_cascade = is_cascade});
+  } else {
+    context.put_object(std::move(table));
+  }
 }
 
 void assign_new_storage(catalog::Table& table, Context& context) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <set>
 #include <vector>
 
+#include "catalog/column_map.h"
 #include "sql/ddl/foreign_keys.h"
 
 namespace walshift::sql::ddl {
@@ -14,6 +16,16 @@ namespace walshift::sql::ddl {
 // the editor. Not thread-safe.
 class TableEditor {
  public:
+  // How the edits of a partitioned table reach its partitions, which get its new columns,
+  // constraints, indexes and row triggers, and lose the dropped ones.
+  struct Recursion {
+    std::optional<LockMode> lock_mode;  // Without one, the partitions stay as they are.
+    bool is_only = false;               // They get nothing new.
+    bool is_cascade = false;
+    // Applies the other edits. It is called before and after a partition gets the new columns.
+    std::function<void(TableEditor&, bool has_new_columns)> repeat_commands;
+  };
+
   TableEditor(Context& context, catalog::Table table);
 
   // table_columns.cc
@@ -58,8 +70,20 @@ class TableEditor {
   void set_replica_identity(const Node& definition);
   void set_trigger_state(const Node& command);
 
+  // table_partition_key.cc
+  // Has no effect unless the CreateStmt `statement` has PARTITION BY.
+  void set_partition_key(const Node& statement);
+
+  // table_inheritance.cc
+  // Like add_column, for a column that a new partition has inherited.
+  std::vector<const Node*> override_column(const Node& definition);
+  // Adds or updates what `parent` has gained since `old_parent`, or without that, all that it has.
+  void inherit_definition(const catalog::Table& parent, const catalog::Table* old_parent);
+  void detach_definition(Oid root_oid);
+
   // table_editor.cc
-  void apply_edits();
+  void apply_edits() { apply_edits(Recursion()); }
+  void apply_edits(const Recursion& recursion);
 
  private:
   // Computes one column of each existing row from the row's old values.
@@ -67,6 +91,30 @@ class TableEditor {
     catalog::AttributeNumber column;
     StandaloneExpression expression;
   };
+
+  struct Inheritance {
+    Oid parent_oid;
+    const catalog::Table* old_parent;
+  };
+
+  // `editors` receives those of the partitions, each after that of its partitioned table.
+  void store_edits(const Recursion& recursion, std::deque<TableEditor>& editors);
+  void apply_foreign_key_edits();
+
+  void add_partition_key_element(const Node& element, catalog::Index& definition);
+  void check_not_partition_key(const catalog::Column& column, std::string_view verb) const;
+  void check_unique_keys_include_partition_key() const;
+  void edit_partitions(const Recursion& recursion, std::deque<TableEditor>& editors);
+  void drop_orphans(const catalog::Table& parent, const catalog::Table& old_parent,
+                    bool is_cascade);
+  void inherit_columns(const catalog::Table& parent, const catalog::Table& old_parent);
+  void inherit_check(const catalog::CheckConstraint& parent_check,
+                     const catalog::CheckConstraint* old_check, const catalog::ColumnMap& columns);
+  void inherit_index(catalog::Index index);
+  void inherit_trigger(const catalog::Trigger& parent_trigger, const catalog::Trigger* old_trigger,
+                       const catalog::ColumnMap& columns);
+  void inherit_foreign_keys();
+  void validate_key_tree(Oid table_oid, Oid key_oid);
 
   catalog::Column& get_mutable_column(std::string_view name);
   void check_not_identity(const catalog::Column& column) const;
@@ -120,6 +168,8 @@ class TableEditor {
   std::set<Oid> explicit_cast_oids_;     // The checks and indexes that make_casts_explicit rewrote.
   // These are added last, since they can reference new keys.
   std::vector<ForeignKeyDefinition> new_foreign_keys_;
+  std::optional<Inheritance> inheritance_;  // Set by inherit_definition.
+  bool has_no_inherit_check_ = false;
   bool needs_rewrite_ = false;
   bool needs_validation_ = false;
 };
@@ -129,6 +179,17 @@ class TableEditor {
 std::optional<catalog::Table> reserve_table(const Node& range_variable, const Node& on_commit,
                                             const Node& options, bool is_duplicate_ok,
                                             Context& context);
+
+// Stores the locked `table`, whose constraints, indexes or triggers have changed, and gives its
+// partitions the same changes under `lock_mode`.
+void put_inherited_table(catalog::Table table, LockMode lock_mode, bool is_cascade,
+                         Context& context);
+
+// True if `index` can be a partition of `parent_index`, which is on the same table's columns.
+bool can_inherit_index(const catalog::Index& index, const catalog::Index& parent_index);
+
+// Throws for a misplaced clause about deferral among the constraints of a column definition.
+void check_deferral_clauses(const Node& constraints);
 
 // Throws 42P16 or 0A000 if a column cannot have `type`.
 void check_column_type(std::string_view column_name, types::Type type);

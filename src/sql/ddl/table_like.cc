@@ -142,6 +142,7 @@ void TableEditor::copy_constraints(const Node& clause) {
     catalog::Index index = *original;
     index.name.clear();
     index.is_valid = true;
+    index.inherited_oid = kInvalidOid;
     index.end_build();
     for (auto* numbers : {&index.columns, &index.expression_columns, &index.included_columns}) {
       renumber_columns(*numbers, source, table_);

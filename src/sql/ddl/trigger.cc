@@ -5,6 +5,7 @@
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
 #include "sql/ddl/routine_dependencies.h"
+#include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/signature.h"
@@ -151,7 +152,8 @@ void put_trigger(Table table, Trigger trigger, Context& context) {
   }
   table.triggers.push_back(std::move(trigger));
   std::ranges::sort(table.triggers, {}, &Trigger::name);
-  context.put_object(std::move(table));
+  put_inherited_table(std::move(table), LockMode::kShareRowExclusive, /*is_cascade=*/false,
+                      context);
 }
 
 }  // namespace
@@ -177,7 +179,8 @@ std::string execute_create_trigger(const Node& statement, Context& context) {
   Trigger trigger = read_trigger(statement, table, context);
   const Trigger* old_trigger = table.find_trigger(trigger.name);
   if (old_trigger != nullptr &&
-      (!statement["replace"].get_boolean() || old_trigger->constraint_oid != kInvalidOid)) {
+      (!statement["replace"].get_boolean() || old_trigger->constraint_oid != kInvalidOid ||
+       old_trigger->inherited_oid != kInvalidOid)) {
     throw make_duplicate_trigger_error(table, trigger.name);
   }
   trigger.oid = old_trigger != nullptr ? old_trigger->oid : context.allocate_oid();
@@ -192,6 +195,9 @@ std::string execute_rename_trigger(const Node& statement, Context& context) {
   const Table& table = context.open_table(statement["relation"], LockMode::kAccessExclusive);
   Trigger trigger = require_trigger(table, statement["subname"].get_string());
   const std::string& new_name = statement["newname"].get_string();
+  if (trigger.inherited_oid != kInvalidOid) {
+    throw_unsupported("renaming a trigger that a partition has inherited");
+  }
   if (new_name != trigger.name && table.find_trigger(new_name) != nullptr) {
     throw make_duplicate_trigger_error(table, new_name);
   }
@@ -216,8 +222,13 @@ void drop_trigger(std::vector<std::string> names, bool is_missing_ok, Context& c
     return;
   }
   Table table = *relation.table;
+  if (table.find_trigger(name)->inherited_oid != kInvalidOid) {
+    throw Error(sql_state::kDependentObjectsStillExist,
+                "cannot drop trigger {0} on table {1} because trigger {0} on table {2} requires it",
+                name, table.name, context.get_catalog().find_partitioned_table(table)->name);
+  }
   std::erase_if(table.triggers, [&](const Trigger& trigger) { return trigger.name == name; });
-  context.put_object(std::move(table));
+  put_inherited_table(std::move(table), LockMode::kAccessExclusive, /*is_cascade=*/false, context);
 }
 
 const Trigger& require_trigger(const Table& table, std::string_view name) {

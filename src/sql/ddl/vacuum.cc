@@ -4,6 +4,7 @@
 
 #include "sql/parser/options.h"
 #include "sql/parser/unread_fields.h"
+#include "sql/planner/conditions.h"
 #include "sql/statistics/table_analysis.h"
 #include "transaction/apply/statistics_registry.h"
 #include "transaction/database.h"
@@ -46,7 +47,12 @@ std::vector<Oid> list_target_oids(const Node& statement, Context& context) {
                               LockMode::kAccessShare, false, privilege::kNone);
     if (match.is_table()) {
       resolve_columns(*match.table, relation["va_cols"].get_strings());
-      oids.push_back(match.table->oid);
+      for (const catalog::TablePtr& table :
+           context.get_catalog().list_tree_tables(match.table->oid)) {
+        if (relation["relation"]["inh"] || table->oid == match.table->oid) {
+          oids.push_back(table->oid);
+        }
+      }
     }
   }
   if (statement["rels"].empty()) {
@@ -54,6 +60,11 @@ std::vector<Oid> list_target_oids(const Node& statement, Context& context) {
       oids.push_back(entry.first);
     }
   }
+  // The analysis of a partitioned table uses the row counts of its partitions.
+  move_matches_first(oids, [&](Oid oid) {
+    const catalog::Table* table = context.get_catalog().find_table(oid);
+    return table == nullptr || !table->is_partitioned();
+  });
   return oids;
 }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "sql/engine/statement_plan.h"
+#include "sql/executor/execution.h"
 #include "sql/explain/explainer.h"
 #include "sql/session_context.h"
 
@@ -27,14 +28,15 @@ std::unique_ptr<Cursor> StatementPlan::explain_body(const PlanPtr& self,
   OperatorStatistics total{.loop_count = 1};
   if (explain_->analyzes) {
     const TimePoint start_time = get_monotonic_time();
-    for (const auto cursor =
-             execute_body(self, variant, std::move(parameters), session, &statistics);
+    for (const auto cursor = execute_body(self, variant, parameters, session, &statistics);
          cursor->fetch_row();) {
       ++total.row_count;
     }
     total.startup_time = total.total_time = get_monotonic_time() - start_time;
   }
-  Explainer explainer(bound_, variant->subplans, statistics, session.get_format_options());
+  Execution execution(session, variant->subplans, variant->variable_count, std::move(parameters));
+  Explainer explainer(bound_, variant->subplans, statistics, session.get_format_options(),
+                      execution);
   PlanNode root;
   if (target_ == nullptr) {
     root = explainer.describe_operator(variant->root);

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <deque>
 
+#include "catalog/partition_tree.h"
 #include "runtime/interruptible_job.h"
 #include "runtime/task.h"
 #include "sql/access/redaction.h"
@@ -232,7 +233,9 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
     locks_scanned_rows_ |= make_target_item(*body).locks_rows;
     if (const ModifyTarget* target = find_target(*body)) {
       seen_tables.insert(target->table->oid);
-      runs_user_code |= !target->table->triggers.empty();
+      runs_user_code |= target->has_triggers() || (target->partitions.tree != nullptr &&
+                                                   target->partitions.tree->has_own_checks() &&
+                                                   environment.catalog.has_routines());
       table_locks_.push_back({target->table->oid, LockMode::kRowExclusive});
     }
   }

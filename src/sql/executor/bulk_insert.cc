@@ -58,7 +58,9 @@ bool can_insert_in_bulk(const Insert& insert, Execution& execution) {
   };
   // User-defined code could miss the rows that are not yet in the write set.
   return !insert.on_conflict && target.returning.empty() && !target.table->partition_key &&
-         !target.table->partition_bound &&
+         (target.enclosing_tree == nullptr ||
+          std::ranges::none_of(target.enclosing_tree->get_keys(), &catalog::Index::has_expressions,
+                               &catalog::PartitionKey::definition)) &&
          !(insert.source
                ? EnclosingWrite::is_using_table(execution.get_session(), target.table->oid)
                : std::ranges::any_of(insert.rows[0], calls_routine)) &&

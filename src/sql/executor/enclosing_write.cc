@@ -3,8 +3,31 @@
 #include <absl/algorithm/container.h>
 
 #include "transaction/conflict_errors.h"
+#include "transaction/transaction.h"
 
 namespace walshift::sql {
+namespace {
+
+// True if `table_oid` is one of `oids`, or a partition of one.
+bool includes_table(std::span<const Oid> oids, Oid table_oid, SessionContext& session) {
+  const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
+  for (const catalog::Table* table = catalog.find_table(table_oid); table != nullptr;
+       table = catalog.find_partitioned_table(*table)) {
+    if (absl::c_linear_search(oids, table->oid)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Also true if one of `oids` is a partition of `table_oid`.
+bool overlaps_table(std::span<const Oid> oids, Oid table_oid, SessionContext& session) {
+  return includes_table(oids, table_oid, session) || absl::c_any_of(oids, [&](Oid oid) {
+           return includes_table({&table_oid, 1}, oid, session);
+         });
+}
+
+}  // namespace
 
 EnclosingWrite::EnclosingWrite(SessionContext& session, std::span<const Oid> table_oids,
                                size_t target_count)
@@ -14,29 +37,30 @@ EnclosingWrite::EnclosingWrite(SessionContext& session, std::span<const Oid> tab
       table_oids_(table_oids),
       scanned_target_oids_(table_oids.first(target_count)) {}
 
-bool EnclosingWrite::is_using_table(const SessionContext& session, Oid table_oid) {
+bool EnclosingWrite::is_using_table(SessionContext& session, Oid table_oid) {
   const EnclosingWrite* write = session.get_nesting().write;
-  while (write != nullptr && !absl::c_linear_search(write->table_oids_, table_oid)) {
+  while (write != nullptr && !includes_table(write->table_oids_, table_oid, session)) {
     write = write->outer_;
   }
   return write != nullptr;
 }
 
-bool EnclosingWrite::is_writing_table(const SessionContext& session, Oid table_oid) {
+bool EnclosingWrite::is_writing_table(SessionContext& session, Oid table_oid) {
   const NestingState& nesting = session.get_nesting();
   const EnclosingWrite* write = nesting.write;
   while (write != nullptr && (write->depth_ == nesting.depth ||
-                              !absl::c_linear_search(write->scanned_target_oids_, table_oid))) {
+                              !overlaps_table(write->scanned_target_oids_, table_oid, session))) {
     write = write->outer_;
   }
   return write != nullptr;
 }
 
-void EnclosingWrite::record_nested_row(const NestingState& nesting, Oid table_oid,
+void EnclosingWrite::record_nested_row(SessionContext& session, Oid table_oid,
                                        std::string_view key) {
+  const NestingState& nesting = session.get_nesting();
   for (EnclosingWrite* write = nesting.write; write != nullptr; write = write->outer_) {
     if (write->depth_ < nesting.depth &&
-        absl::c_linear_search(write->scanned_target_oids_, table_oid) &&
+        includes_table(write->scanned_target_oids_, table_oid, session) &&
         write->nested_row_keys_.emplace(key).second) {
       write->memory_.add_bytes(2 * sizeof(std::string) + key.size(),
                                "the rows that a function changes in its caller's table");

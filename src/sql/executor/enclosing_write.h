@@ -21,13 +21,13 @@ class EnclosingWrite {
   ~EnclosingWrite() { nesting_.write = outer_; }
 
   // Return whether a statement that encloses the running one uses, or writes, the table.
-  static bool is_using_table(const SessionContext& session, Oid table_oid);
-  static bool is_writing_table(const SessionContext& session, Oid table_oid);
+  static bool is_using_table(SessionContext& session, Oid table_oid);
+  static bool is_writing_table(SessionContext& session, Oid table_oid);
 
   // Call it for each row that is updated or deleted.
   static void record_row(SessionContext& session, Oid table_oid, std::string_view key) {
     if (session.get_nesting().depth > 0) [[unlikely]] {
-      record_nested_row(session.get_nesting(), table_oid, key);
+      record_nested_row(session, table_oid, key);
     }
   }
 
@@ -39,7 +39,7 @@ class EnclosingWrite {
   static void end_scans(SessionContext& session);
 
  private:
-  static void record_nested_row(const NestingState& nesting, Oid table_oid, std::string_view key);
+  static void record_nested_row(SessionContext& session, Oid table_oid, std::string_view key);
   static EnclosingWrite* find_own_write(const SessionContext& session);
 
   NestingState& nesting_;

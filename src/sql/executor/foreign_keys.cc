@@ -15,6 +15,7 @@
 #include "sql/binder/binder.h"
 #include "sql/binder/scope.h"
 #include "sql/executor/modify.h"
+#include "sql/executor/partition_references.h"
 #include "sql/executor/subquery.h"
 #include "sql/parser/parser.h"
 #include "transaction/conflict_errors.h"
@@ -72,7 +73,7 @@ void append_references(const catalog::TablePtr& child, const catalog::TablePtr& 
     return;
   }
   for (const ForeignKey& key : child->foreign_keys) {
-    if (key.parent_oid == parent->oid) {
+    if (key.parent_oid == parent->oid && key.inherited_oid == kInvalidOid) {
       references.push_back({child, &key, parent});
     }
   }
@@ -244,11 +245,13 @@ class ActionWriter {
   void begin_statement() { writer_.begin_statement(statement_.body); }
   std::unique_ptr<TableTriggers> take_triggers() { return std::move(writer_.get_triggers()); }
 
-  // Moves the key changes so far to `queue`, each after a row with the table's OID.
+  // Moves the key changes so far to `queue`, each after a header as for a partitioned table.
   void move_key_changes(SpillQueue& queue) {
-    const types::Value table_oid = types::Value::from_integer(child_->oid);
+    const types::Value header[] = {types::Value::from_integer(child_->oid),
+                                   types::Value::from_integer(kInvalidOid)};
     for (SpillQueue changes = writer_.take_key_changes(); changes.has_rows();) {
-      queue.add_values({&table_oid, 1}, execution_);
+      child_->is_partitioned() ? queue.add_row(changes.read_row(), execution_)
+                               : queue.add_values(header, execution_);
       queue.add_row(changes.read_row(), execution_);
       queue.add_row(changes.read_row(), execution_);
     }
@@ -289,15 +292,15 @@ class Enforcer {
       : session_(session), transaction_(session.get_transaction()) {}
 
   void process_changes(const catalog::TablePtr& table, SpillQueue changes) {
+    if (table->is_partitioned()) {
+      process_headed_changes(changes);
+    }
     for (ChangedTable target{table}; changes.has_rows();) {
       process_change(target, changes);
     }
     while (action_changes_.has_rows()) {
       changes = std::exchange(action_changes_, {});
-      for (Row header; changes.has_rows();) {
-        changes.read_row().unpack_values(header);
-        process_change(action_tables_.at(static_cast<Oid>(header[0].get_integer())), changes);
-      }
+      process_headed_changes(changes);
     }
   }
 
@@ -340,8 +343,41 @@ class Enforcer {
     std::vector<Reference> incoming_references;  // Those whose child table is locked.
   };
 
+  void process_headed_changes(SpillQueue& changes) {
+    for (Row header; changes.has_rows();) {
+      changes.read_row().unpack_values(header);
+      const auto table_oid = static_cast<Oid>(header[0].get_integer());
+      ChangedTable& changed_table = changed_tables_[table_oid];
+      if (changed_table.table == nullptr) {
+        changed_table.table = transaction_.get_catalog()->share_table(table_oid);
+      }
+      process_change(changed_table, changes, static_cast<Oid>(header[1].get_integer()));
+    }
+  }
+
+  // Returns `change` of `table` as `parent` sees it, which is that table or one above it. A row
+  // that moves to `destination_oid` is deleted from the tables that lack this partition.
+  const KeyChange& translate_change(const KeyChange& change, const Table& table,
+                                    const Table& parent, Oid destination_oid, KeyChange& buffer) {
+    if (table.oid == parent.oid && destination_oid == kInvalidOid) {
+      return change;
+    }
+    const catalog::Catalog& catalog = *transaction_.get_catalog();
+    buffer = change;
+    if (destination_oid != kInvalidOid &&
+        std::ranges::count(catalog.list_lineage(*catalog.find_table(destination_oid)), parent.oid,
+                           &Table::oid) == 0) {
+      buffer.new_row.clear();
+    }
+    const catalog::ColumnMap columns(table, parent);
+    columns.convert_row(buffer.old_row);
+    columns.convert_row(buffer.new_row);
+    return buffer;
+  }
+
   // Processes the next KeyChange of `changes`.
-  void process_change(ChangedTable& changed_table, SpillQueue& changes) {
+  void process_change(ChangedTable& changed_table, SpillQueue& changes,
+                      Oid destination_oid = kInvalidOid) {
     runtime::yield_if_due();
     const catalog::TablePtr& table = changed_table.table;
     KeyChange change;
@@ -349,12 +385,22 @@ class Enforcer {
     changes.read_row().unpack_values(old_row);
     changes.read_row().unpack_values(new_row);
     if (!old_row.empty()) {
-      open_incoming_references(changed_table, change);
+      KeyChange buffer;
+      const auto get_change = [&](const Reference& reference) -> const KeyChange& {
+        return translate_change(change, *table, *reference.parent, destination_oid, buffer);
+      };
+      const auto is_affected = [&](const Reference& reference) {
+        return removes_parent_key(get_change(reference), reference);
+      };
+      open_incoming_references(changed_table, is_affected);
       for (const Reference& reference : changed_table.incoming_references) {
-        if (removes_parent_key(change, reference)) {
-          run_action(reference, change);
+        if (is_affected(reference)) {
+          run_action(reference, get_change(reference));
         }
       }
+    }
+    if (destination_oid != kInvalidOid) {
+      return;  // The insertion into that partition follows.
     }
     for (const ForeignKey& key : table->foreign_keys) {
       if (!new_row.empty() && is_key_changed(old_row, new_row, key.columns)) {
@@ -368,22 +414,28 @@ class Enforcer {
     return transaction_.get_catalog()->share_table(oid);
   }
 
-  // Locks the child tables that `change` affects, and moves their keys to `incoming_references`.
-  void open_incoming_references(ChangedTable& changed_table, const KeyChange& change) {
-    auto& [parent, unlocked, references] = changed_table;
+  // Locks the child tables with a key that `is_affected`, and moves their keys to
+  // `incoming_references`.
+  void open_incoming_references(ChangedTable& changed_table, const auto& is_affected) {
+    const catalog::TablePtr& parent = changed_table.table;
+    auto& unlocked = changed_table.unlocked_references;
+    auto& references = changed_table.incoming_references;
+    // A partition is also referenced by the keys to the tables above it.
+    const auto append_all = [&](const catalog::TablePtr& child, std::vector<Reference>& list) {
+      for (catalog::TablePtr table = parent; table != nullptr;
+           table = table->partition_bound
+                       ? transaction_.get_catalog()->share_table(table->partition_bound->table_oid)
+                       : nullptr) {
+        append_references(child, table, list);
+      }
+    };
     if (!unlocked) {
       // The lock on the parent prevents new foreign keys to it.
       unlocked.emplace();
       for (const Oid oid : parent->child_oids) {
-        const catalog::TablePtr child = transaction_.get_catalog()->share_table(oid);
-        if (child != nullptr && child->has_foreign_key_to(parent->oid)) {
-          append_references(child, parent, *unlocked);
-        }
+        append_all(transaction_.get_catalog()->share_table(oid), *unlocked);
       }
     }
-    const auto is_affected = [&](const Reference& each) {
-      return removes_parent_key(change, each);
-    };
     const size_t old_count = references.size();
     for (auto next = std::ranges::find_if(*unlocked, is_affected); next != unlocked->end();
          next = std::ranges::find_if(*unlocked, is_affected)) {
@@ -393,9 +445,8 @@ class Enforcer {
                (writes_child(each.key->delete_action) || writes_child(each.key->update_action));
       });
       std::erase_if(*unlocked, [&](const Reference& each) { return each.child == child; });
-      append_references(
-          open_table(child->oid, may_write ? LockMode::kRowExclusive : LockMode::kRowShare), parent,
-          references);
+      append_all(open_table(child->oid, may_write ? LockMode::kRowExclusive : LockMode::kRowShare),
+                 references);
     }
     if (references.size() > old_count) {
       std::ranges::sort(references, {}, [](const Reference& each) { return each.key->oid; });
@@ -405,8 +456,21 @@ class Enforcer {
   // Locks and visits the child rows whose foreign key is not distinct from that of `child_row`.
   bool lock_children(const Reference& reference, const Row& child_row, RowLockMode mode,
                      const transaction::ReferenceLocker::RowVisitor& visit) {
-    const Table& child = *reference.child;
     const Columns& columns = reference.key->columns;
+    if (!reference.child->is_partitioned()) {
+      return lock_matching_rows(*reference.child, columns, child_row, mode, visit);
+    }
+    return visit_referencing_leaves(
+        *reference.child, columns, child_row, /*is_write=*/mode != RowLockMode::kKeyShare,
+        transaction_, [&](const catalog::PartitionNode& leaf) {
+          Row buffer;
+          return lock_matching_rows(*leaf.table, leaf.from_root.map_columns(columns),
+                                    leaf.from_root.map_row(child_row, buffer), mode, visit);
+        });
+  }
+
+  bool lock_matching_rows(const Table& child, const Columns& columns, const Row& child_row,
+                          RowLockMode mode, const transaction::ReferenceLocker::RowVisitor& visit) {
     const auto is_match = [&](const Row& row) {
       return std::ranges::all_of(columns, [&](auto number) {
         const types::Value& left = row[number - 1];
@@ -425,12 +489,20 @@ class Enforcer {
                           [](const auto&) { return false; });
   }
 
+  bool test_parent_key(const Reference& reference, const Row& parent_row, const auto& test) {
+    return reference.parent->is_partitioned()
+               ? test_referenced_leaf(*reference.parent, reference.key->parent_index_oid,
+                                      parent_row, /*should_lock=*/true, transaction_, test)
+               : test(*reference.parent, reference.get_parent_index(), parent_row);
+  }
+
   // Returns whether the child `row` is valid.
   bool lock_parent(const Reference& reference, const Row& row) {
     return is_valid_child(reference, row, [&](const Row& parent_row) {
       check_owner_privileges(*reference.parent, privilege::kUpdate);
-      return transaction_.get_reference_locker().lock_referenced_key(
-          *reference.parent, reference.get_parent_index(), parent_row);
+      return test_parent_key(reference, parent_row,
+                             std::bind_front(&transaction::ReferenceLocker::lock_referenced_key,
+                                             &transaction_.get_reference_locker()));
     });
   }
 
@@ -490,8 +562,9 @@ class Enforcer {
       check_owner_privileges(*reference.parent, privilege::kUpdate);
       record_pending_check(*reference.parent, key);
     }
-    const bool is_key_reused = transaction_.get_reader().has_latest_key(
-        *reference.parent, reference.get_parent_index(), change.old_row);
+    const bool is_key_reused = test_parent_key(
+        reference, change.old_row,
+        std::bind_front(&transaction::RowReader::has_latest_key, &transaction_.get_reader()));
     const Row child_row =
         copy_key(change.old_row, key.parent_columns, *reference.child, key.columns);
     if (writes_child(action)) {
@@ -508,7 +581,6 @@ class Enforcer {
       const ScopedValue next_depth(trigger_depth, trigger_depth + 1);  // As in PostgreSQL.
       ActionWriter& writer = open_writer(reference, is_delete, deletes_children);
       const RowLockMode mode = deletes_children ? RowLockMode::kUpdate : RowLockMode::kNoKeyUpdate;
-      action_tables_.try_emplace(reference.child->oid, ChangedTable{reference.child});
       lock_children(reference, child_row, mode, [&](const transaction::LockedRow& row) {
         writer.write_row(row, key, change.new_row);
         writer.move_key_changes(action_changes_);
@@ -529,8 +601,8 @@ class Enforcer {
 
   SessionContext& session_;
   transaction::Transaction& transaction_;
-  SpillQueue action_changes_;  // From ActionWriter::move_key_changes.
-  std::map<Oid, ChangedTable> action_tables_;
+  SpillQueue action_changes_;                   // From ActionWriter::move_key_changes.
+  std::map<Oid, ChangedTable> changed_tables_;  // Those of the changes with a header.
   absl::InlinedVector<std::pair<Oid, Privileges>, 8> permitted_accesses_;
   std::map<std::pair<Oid, bool>, ActionWriter> writers_;  // By foreign key and is_delete.
   std::vector<ActionWriter*> ordered_writers_;            // In the order of their first use.
@@ -612,17 +684,24 @@ void validate_foreign_key(const Table& child, const ForeignKey& key, SessionCont
   visibility.restore_view(
       {transaction.get_database().get_snapshot(), transaction.create_savepoint().write_count});
   auto&& reader = transaction.get_reader();
-  const auto has_parent = [&](const Row& parent_row) {
-    transaction::ScanRange range{.index = &reference.get_parent_index()};
+  const auto has_key = [&](const Table& parent, const catalog::Index& index,
+                           const Row& parent_row) {
+    transaction::ScanRange range{.index = &index};
     // This lookup is faster, and the removal of a key that it finds obeys the constraint.
-    if (reader.has_latest_key(*reference.parent, *range.index, parent_row)) {
+    if (reader.has_latest_key(parent, index, parent_row)) {
       return true;
     }
     for (const catalog::AttributeNumber number : range.index->columns) {
       range.equal_values.push_back(parent_row[number - 1]);
     }
     transaction::TableRow row;
-    return reader.open_scan(*reference.parent, range)->read_row(row);
+    return reader.open_scan(parent, range)->read_row(row);
+  };
+  const auto has_parent = [&](const Row& parent_row) {
+    return reference.parent->is_partitioned()
+               ? test_referenced_leaf(*reference.parent, key.parent_index_oid, parent_row,
+                                      /*should_lock=*/false, transaction, has_key)
+               : has_key(*reference.parent, reference.get_parent_index(), parent_row);
   };
   const auto scan = reader.open_scan(child);
   for (transaction::TableRow row; scan->read_row(row);) {

@@ -23,8 +23,10 @@ std::optional<KeyChange> find_key_change(const catalog::Table& table, const type
                                          const types::Row& new_row);
 
 // Runs the checks and referential actions for the `changes` of one statement, which are each
-// KeyChange's old row followed by its new row. Returns the triggers of the tables that actions have
-// written, whose AFTER triggers have yet to fire. Throws 23503.
+// KeyChange's old row followed by its new row. For a partitioned table, a row with two OIDs
+// precedes them: that of the partition whose columns they have, and that of the partition to which
+// the row has moved, or 0. Returns the triggers of the tables that actions have written, whose
+// AFTER triggers have yet to fire. Throws 23503.
 TableTriggersList enforce_foreign_keys(const catalog::TablePtr& table, SpillQueue changes,
                                        SessionContext& session);
 

@@ -83,24 +83,14 @@ Value choose_token(const catalog::Index& index, const KeyCondition& condition, c
       transaction::find_rarest_token(transaction.get_database(), *snapshot, index, tokens));
 }
 
-// Calls `visit` for each combination of the rows of `drivers`.
-void visit_driver_rows(std::span<const Operator> drivers, Execution& execution, const auto& visit) {
-  if (drivers.empty()) {
-    return visit();
-  }
-  for (RowStream rows = drivers[0].open_stream(execution); rows.advance();) {
-    visit_driver_rows(drivers.subspan(1), execution, visit);
-  }
-}
-
 // Adds the bounds of each key range to `sorter`, ordered by the bound at which its scan starts.
-void sort_key_ranges(const catalog::Table& table, const AccessPath& path, Sorter& sorter,
-                     Execution& execution) {
+void sort_key_ranges(const catalog::Table& table, const catalog::Index* index,
+                     const AccessPath& path, Sorter& sorter, Execution& execution) {
   std::string descending_key;
   for (const IndexRange& range : path.ranges) {
     visit_driver_rows(range.drivers, execution, [&] {
       runtime::yield_if_due();
-      const auto keys = evaluate_range(table, path.index, range, execution);
+      const auto keys = evaluate_range(table, index, range, execution);
       if (!keys) {
         return;
       }
@@ -180,10 +170,10 @@ std::optional<storage::KeyRange> evaluate_range(const catalog::Table& table,
   return keys.begin < keys.end ? std::optional(std::move(keys)) : std::nullopt;
 }
 
-RowStream open_range_stream(const catalog::Table& table, const AccessPath& path,
-                            storage::KeyRange& keys, Execution& execution) {
+RowStream open_range_stream(const catalog::Table& table, const catalog::Index* index,
+                            const AccessPath& path, storage::KeyRange& keys, Execution& execution) {
   Sorter sorter(execution);
-  sort_key_ranges(table, path, sorter, execution);
+  sort_key_ranges(table, index, path, sorter, execution);
   bool has_range = false;
   types::Row bounds;
   while (const std::optional<PackedRow> row = sorter.read_row()) {

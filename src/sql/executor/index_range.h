@@ -76,6 +76,16 @@ struct AccessPath {
   bool has_single_range() const { return ranges.size() == 1 && ranges[0].drivers.empty(); }
 };
 
+// Calls `visit` for each combination of the rows of `drivers`.
+void visit_driver_rows(std::span<const Operator> drivers, Execution& execution, const auto& visit) {
+  if (drivers.empty()) {
+    return visit();
+  }
+  for (RowStream rows = drivers[0].open_stream(execution); rows.advance();) {
+    visit_driver_rows(drivers.subspan(1), execution, visit);
+  }
+}
+
 // Sets one element of `values` per equality. Returns false if that compares with NULL.
 bool evaluate_equalities(const IndexRange& range, Execution& execution,
                          std::span<types::Value> values);
@@ -87,8 +97,8 @@ std::optional<storage::KeyRange> evaluate_range(const catalog::Table& table,
 
 // Stores in `keys` each of the disjoint key ranges of `path`, in scan order. With
 // has_whole_primary_key, each begins with the key of its only row.
-RowStream open_range_stream(const catalog::Table& table, const AccessPath& path,
-                            storage::KeyRange& keys, Execution& execution);
+RowStream open_range_stream(const catalog::Table& table, const catalog::Index* index,
+                            const AccessPath& path, storage::KeyRange& keys, Execution& execution);
 
 // The driver for a kAnyElement or kAnyRow: stores each element or row in the test's variables.
 struct CandidateScan {

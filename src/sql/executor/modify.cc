@@ -56,6 +56,9 @@ TableWriter::TableWriter(const ModifyTarget& target, Execution& execution, bool 
       table_(*target.table),
       execution_(execution),
       transaction_(execution.get_transaction()) {
+  if (target.partitions.tree != nullptr) {
+    partitions_.emplace(target, execution);
+  }
   if (!table_.triggers.empty() && fires_triggers) [[unlikely]] {
     triggers_ = std::make_unique<TableTriggers>(target.table, execution.get_session());
   }
@@ -111,7 +114,7 @@ void TableWriter::execute_update(const Update& update, const Operator& source,
                                  const ReservationPlan* reservation) {
   std::optional<UpdateReserver> reserver;
   // An enclosing statement can hold a locked version of the row, which would lack the reservation.
-  if (const SessionContext& session = execution_.get_session();
+  if (SessionContext& session = execution_.get_session();
       reservation != nullptr && session.get_nesting().restriction == RoutineRestriction::kNone &&
       !EnclosingWrite::is_writing_table(session, table_.oid)) {
     reserver.emplace(*reservation, execution_);
@@ -141,32 +144,65 @@ void TableWriter::execute_delete(const Operator& source) {
 }
 
 void TableWriter::delete_row(const transaction::LockedRow& row) {
+  if (partitions_) {
+    partitions_->select_locked_leaf(row, catalog::RowOperation::kDelete);
+    select_partition();
+  }
   if (triggers_ != nullptr) [[unlikely]] {
     transaction_.get_row_locker().reveal_row(row);
-    if (types::Row no_row; !triggers_->prepare_row(trigger_type::kDelete, row.values, no_row)) {
+    if (!fire_before_triggers(trigger_type::kDelete, row.values)) {
       return;
     }
   }
-  transaction_.get_writer().delete_row(table_, row);
-  EnclosingWrite::record_row(execution_.get_session(), table_.oid, row.key);
-  count_activity(table_.oid, TableActivity::kDeletedRows);
-  record_change(row.values, {});
+  write_deletion(row);
   finish_row();
 }
 
+void TableWriter::write_deletion(const transaction::LockedRow& row, bool is_move) {
+  const catalog::Table& table = get_row_table();
+  transaction_.get_writer().delete_row(table, row, is_move);
+  EnclosingWrite::record_row(execution_.get_session(), table.oid, row.key);
+  count_activity(table.oid, TableActivity::kDeletedRows);
+  record_change(row.values, {}, {}, is_move);
+}
+
+// Returns false if they skip the row. Otherwise they can have changed new_values_.
+bool TableWriter::fire_before_triggers(uint32_t operation, const types::Row& old_row,
+                                       TableTriggers::Assignments assignments) {
+  if (operation == trigger_type::kDelete) {
+    types::Row no_row;
+    return triggers_->prepare_row(operation, old_row, no_row);
+  }
+  if (!partitions_) {
+    return triggers_->prepare_row(operation, old_row, new_values_, assignments);
+  }
+  const catalog::PartitionNode& leaf = partitions_->get_leaf();
+  leaf.from_root.convert_row(new_values_);
+  const bool is_kept = triggers_->prepare_row(operation, old_row, new_values_,
+                                              partitions_->map_to_leaf(assignments));
+  leaf.to_root.convert_row(new_values_);
+  return is_kept;
+}
+
+// The rows have the columns of get_row_table. The caller records the keys of a move.
 void TableWriter::record_change(const types::Row& old_row, const types::Row& new_row,
-                                TableTriggers::Assignments assignments) {
+                                TableTriggers::Assignments assignments, bool is_move) {
   if (triggers_ != nullptr) [[unlikely]] {
     triggers_->record_row(old_row.empty()   ? trigger_type::kInsert
                           : new_row.empty() ? trigger_type::kDelete
                                             : trigger_type::kUpdate,
-                          old_row, new_row, execution_, assignments);
+                          old_row, new_row, execution_,
+                          partitions_ ? partitions_->map_to_leaf(assignments) : assignments);
   }
-  if ((table_.foreign_keys.empty() && table_.child_oids.empty()) ||
+  const catalog::Table& table = get_row_table();
+  if ((table.foreign_keys.empty() && table.child_oids.empty()) || is_move ||
       execution_.get_session().is_replica()) {
     return;
   }
-  if (std::optional<KeyChange> change = find_key_change(table_, old_row, new_row)) {
+  if (std::optional<KeyChange> change = find_key_change(table, old_row, new_row)) {
+    if (partitions_) {
+      add_key_change_header(table.oid);
+    }
     key_changes_.add_values(change->old_row, execution_);
     key_changes_.add_values(change->new_row, execution_);
   }
@@ -211,16 +247,23 @@ void TableWriter::record_loaded_rows(uint64_t row_count, std::span<const KeyChan
 }
 
 void TableWriter::insert_new_values(const Insert& insert) {
-  if (triggers_ != nullptr && !triggers_->prepare_row(trigger_type::kInsert, {}, new_values_)) {
+  if (partitions_ ? !prepare_routed_row()
+                  : triggers_ != nullptr && !fire_before_insert_triggers()) {
     return;
   }
   complete_new_values();
   if (!insert.on_conflict || !resolve_conflict(*insert.on_conflict)) {
-    transaction_.get_writer().insert_row(table_, new_values_);
-    count_activity(table_.oid, TableActivity::kInsertedRows);
-    record_change({}, new_values_);
-    finish_row();
+    write_new_row();
   }
+}
+
+void TableWriter::write_new_row() {
+  const catalog::Table& table = get_row_table();
+  const types::Row& values = get_stored_values();
+  transaction_.get_writer().insert_row(table, values);
+  count_activity(table.oid, TableActivity::kInsertedRows);
+  record_change({}, values);
+  finish_row();
 }
 
 // Returns false if new_values_ conflicts with no row in an arbiter index.
@@ -233,18 +276,22 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
   };
   set_xmax(false);
   const transaction::Savepoint savepoint = transaction_.create_savepoint();
-  for (const Oid index_oid : on_conflict.arbiter_index_oids) {
-    const catalog::Index& index = *table_.find_index(index_oid);
+  const catalog::Table& table = get_row_table();
+  const types::Row& values = get_stored_values();
+  const std::vector<Oid>& index_oids =
+      partitions_ ? partitions_->list_arbiter_oids(on_conflict) : on_conflict.arbiter_index_oids;
+  for (const Oid index_oid : index_oids) {
+    const catalog::Index& index = *table.find_index(index_oid);
     if (on_conflict.assignments.empty()) {
-      if (transaction_.get_row_locker().has_conflicting_row(table_, index, new_values_)) {
-        if (index_oid != on_conflict.arbiter_index_oids.front()) {
+      if (transaction_.get_row_locker().has_conflicting_row(table, index, values)) {
+        if (index_oid != index_oids.front()) {
           transaction_.rollback_to_savepoint(savepoint);  // Unlocks the earlier arbiters' keys.
         }
         return true;
       }
       continue;
     }
-    const auto row = transaction_.get_row_locker().lock_conflicting_row(table_, index, new_values_);
+    const auto row = transaction_.get_row_locker().lock_conflicting_row(table, index, values);
     if (!row) {
       continue;
     }
@@ -256,13 +303,16 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
               "constrained values.");
     }
     execution_.move_to_variables(on_conflict.excluded_row, new_values_);
-    execution_.copy_to_variables(target_.old_row, row->values);
+    partitions_ ? copy_partition_row(partitions_->get_leaf(), row->values, target_.old_row.first,
+                                     execution_)
+                : execution_.copy_to_variables(target_.old_row, row->values);
     if (on_conflict.where) {
       transaction_.get_row_locker().reveal_row(*row);
     }
     if (evaluate_condition(on_conflict.where, execution_)) {
       set_xmax(true);
-      update_row(*row, on_conflict.assignments);
+      partitions_ ? update_partitioned_row(*row, on_conflict.assignments, /*can_move=*/false)
+                  : update_row(*row, on_conflict.assignments);
     }
     return true;
   }
@@ -271,35 +321,44 @@ bool TableWriter::resolve_conflict(const OnConflict& on_conflict) {
 
 void TableWriter::update_row(const transaction::LockedRow& row,
                              const std::vector<Assignment>& assignments) {
+  if (partitions_) {
+    return update_partitioned_row(row, assignments, /*can_move=*/true);
+  }
   if (triggers_ == nullptr) [[likely]] {
     if (row.dependency_lsn != kInvalidLsn && may_reveal_version(row, assignments)) {
       transaction_.get_row_locker().reveal_row(row);
     }
     compute_new_values(row.values, assignments);
-  } else if (!prepare_triggered_update(row, assignments)) {
+  } else if (prepare_triggered_update(row, row.values, assignments)) {
+    compute_generated_values();
+    check_constraints();
+  } else {
     return;
   }
-  transaction_.get_writer().update_row(table_, row, new_values_);
-  EnclosingWrite::record_row(execution_.get_session(), table_.oid, row.key);
-  count_activity(table_.oid, TableActivity::kUpdatedRows);
-  record_change(row.values, new_values_, assignments);
+  write_update(row, assignments);
+}
+
+void TableWriter::write_update(const transaction::LockedRow& row,
+                               const std::vector<Assignment>& assignments) {
+  const catalog::Table& table = get_row_table();
+  const types::Row& values = get_stored_values();
+  transaction_.get_writer().update_row(table, row, values);
+  EnclosingWrite::record_row(execution_.get_session(), table.oid, row.key);
+  count_activity(table.oid, TableActivity::kUpdatedRows);
+  record_change(row.values, values, assignments);
   finish_row();
 }
 
 // Computes new_values_ with the BEFORE ROW triggers. Returns false if they skip the row.
 bool TableWriter::prepare_triggered_update(const transaction::LockedRow& row,
+                                           const types::Row& old_values,
                                            const std::vector<Assignment>& assignments) {
   transaction_.get_row_locker().reveal_row(row);
-  assign_new_values(row.values, assignments);
+  assign_new_values(old_values, assignments);
   for (const Assignment& generated_value : target_.generated_values) {
     new_values_[generated_value.column_index] = {};
   }
-  if (!triggers_->prepare_row(trigger_type::kUpdate, row.values, new_values_, assignments)) {
-    return false;
-  }
-  compute_generated_values();
-  check_constraints();
-  return true;
+  return fire_before_triggers(trigger_type::kUpdate, row.values, assignments);
 }
 
 // The frame must have `old_values`.
@@ -326,7 +385,10 @@ bool TableWriter::may_reveal_version(const transaction::LockedRow& row,
            std::ranges::any_of(target_.generated_values, predicate);
   };
   if (has_assignment([&](const Assignment& assignment) {
-        return is_in_index_or_foreign_key(table_, table_.columns[assignment.column_index].number);
+        const catalog::Column& column = table_.columns[assignment.column_index];
+        return is_in_index_or_foreign_key(get_row_table(), column.number) ||
+               (target_.enclosing_tree != nullptr &&
+                target_.enclosing_tree->is_key_column(column.name));
       })) {
     return true;
   }
@@ -345,7 +407,7 @@ bool TableWriter::may_reveal_version(const transaction::LockedRow& row,
     return true;
   }
   const std::optional<types::Row> confirmed_values =
-      transaction_.get_row_locker().read_confirmed_version(table_, row);
+      transaction_.get_row_locker().read_confirmed_version(get_row_table(), row);
   if (!confirmed_values) {
     return true;
   }
@@ -376,30 +438,45 @@ void TableWriter::compute_generated_values() {
 
 // Also stores new_values_ in the frame if an expression reads it there.
 void TableWriter::check_constraints() {
-  for (size_t index = 0; const catalog::Column& column : table_.columns) {
-    if (new_values_[index++].is_null() && column.is_not_null && !column.is_dropped) {
-      throw describe_violation(
-          Error(sql_state::kNotNullViolation,
-                R"(null value in column "{}" of relation "{}" violates not-null constraint)",
-                column.name, table_.name)
-              .with_field(ErrorField::kColumn, column.name));
-    }
-  }
   if (!target_.checks.empty() || !target_.returning.empty()) {
     execution_.copy_to_variables(target_.new_row, new_values_);
   }
-  for (const BoundCheck& check : target_.checks) {
-    const types::Value result = evaluate_expression(check.expression, execution_);
-    if (!result.is_null() && !result.get_bool()) {
-      throw describe_violation(Error(sql_state::kCheckViolation,
-                                     R"(new row for relation "{}" violates check constraint "{}")",
-                                     table_.name, check.name)
-                                   .with_field(ErrorField::kConstraint, check.name));
+  if (!partitions_ || !try_check_partition_constraints()) {
+    check_not_null(table_, new_values_);
+    for (const BoundCheck& check : target_.checks) {
+      const types::Value result = evaluate_expression(check.expression, execution_);
+      if (!result.is_null() && !result.get_bool()) {
+        throw_check_violation(check.name);
+      }
+    }
+  }
+  if (target_.enclosing_tree != nullptr && !partitions_) {
+    check_bounds();
+  }
+}
+
+void TableWriter::check_not_null(const catalog::Table& table, const types::Row& values) const {
+  for (size_t index = 0; const catalog::Column& column : table.columns) {
+    if (values[index++].is_null() && column.is_not_null && !column.is_dropped) {
+      throw describe_violation(
+          Error(sql_state::kNotNullViolation,
+                R"(null value in column "{}" of relation "{}" violates not-null constraint)",
+                column.name, get_row_table().name)
+              .with_field(ErrorField::kColumn, column.name),
+          get_row_table());
     }
   }
 }
 
-Error TableWriter::describe_violation(Error error) const {
+void TableWriter::throw_check_violation(const std::string& name) const {
+  throw describe_violation(Error(sql_state::kCheckViolation,
+                                 R"(new row for relation "{}" violates check constraint "{}")",
+                                 get_row_table().name, name)
+                               .with_field(ErrorField::kConstraint, name),
+                           get_row_table());
+}
+
+Error TableWriter::describe_violation(Error error, const catalog::Table& table) const {
   std::string values;
   std::string_view separator;
   for (const catalog::Column& column : table_.columns) {
@@ -412,8 +489,8 @@ Error TableWriter::describe_violation(Error error) const {
   return std::move(error)
       .with_detail(fmt::format("Failing row contains ({}).", values))
       .with_field(ErrorField::kSchema,
-                  transaction_.get_catalog()->find_schema(table_.schema_oid)->name)
-      .with_field(ErrorField::kTable, table_.name);
+                  transaction_.get_catalog()->find_schema(table.schema_oid)->name)
+      .with_field(ErrorField::kTable, table.name);
 }
 
 void TableWriter::finish_row() {

@@ -4,6 +4,7 @@
 
 #include "sql/executor/execution.h"
 #include "sql/executor/foreign_keys.h"
+#include "sql/executor/partition_writer.h"
 
 namespace walshift::sql {
 
@@ -55,7 +56,7 @@ class TableWriter {
   void execute_delete(const Operator& source);
   void insert_row(const Insert& insert, const std::vector<Expression>& expressions);
   bool resolve_conflict(const OnConflict& on_conflict);
-  bool prepare_triggered_update(const transaction::LockedRow& row,
+  bool prepare_triggered_update(const transaction::LockedRow& row, const types::Row& old_values,
                                 const std::vector<Assignment>& assignments);
   void assign_new_values(const types::Row& old_values, const std::vector<Assignment>& assignments);
   void compute_new_values(const types::Row& old_values, const std::vector<Assignment>& assignments);
@@ -63,10 +64,38 @@ class TableWriter {
                           const std::vector<Assignment>& assignments);
   void compute_generated_values();
   void check_constraints();
-  Error describe_violation(Error error) const;
+  void check_not_null(const catalog::Table& table, const types::Row& values) const;
+  [[noreturn]] void throw_check_violation(const std::string& name) const;
+  Error describe_violation(Error error, const catalog::Table& table) const;
   void record_change(const types::Row& old_row, const types::Row& new_row,
-                     TableTriggers::Assignments assignments = {});
+                     TableTriggers::Assignments assignments = {}, bool is_move = false);
   void finish_row();
+
+  // The table that stores the current row: the target, or one of its partitions.
+  const catalog::Table& get_row_table() const {
+    return partitions_ ? *partitions_->get_leaf().table : table_;
+  }
+  // new_values_ with the columns of that table.
+  const types::Row& get_stored_values() {
+    return partitions_ ? partitions_->map_to_leaf(new_values_) : new_values_;
+  }
+  void write_new_row();
+  void write_update(const transaction::LockedRow& row, const std::vector<Assignment>& assignments);
+  void write_deletion(const transaction::LockedRow& row, bool is_move = false);
+  bool fire_before_triggers(uint32_t operation, const types::Row& old_row,
+                            TableTriggers::Assignments assignments = {});
+
+  // modify_partitions.cc
+  void select_partition();
+  bool prepare_routed_row();
+  bool fire_before_insert_triggers();
+  void update_partitioned_row(const transaction::LockedRow& row,
+                              const std::vector<Assignment>& assignments, bool can_move);
+  void move_row(const transaction::LockedRow& row);
+  bool try_check_partition_constraints();
+  void check_bounds() const;
+  [[noreturn]] void throw_bounds_violation(const catalog::Table& table) const;
+  void add_key_change_header(Oid table_oid, Oid destination_oid = kInvalidOid);
 
   const ModifyTarget& target_;
   const catalog::Table& table_;
@@ -77,6 +106,7 @@ class TableWriter {
   SpillQueue returned_rows_;
   SpillQueue key_changes_;
   std::unique_ptr<TableTriggers> triggers_;
+  std::optional<PartitionWriter> partitions_;  // Set for a partitioned table.
 };
 
 }  // namespace walshift::sql

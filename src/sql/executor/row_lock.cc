@@ -3,7 +3,9 @@
 #include "common/activity_counters.h"
 #include "sql/executor/enclosing_write.h"
 #include "sql/executor/evaluator.h"
+#include "sql/executor/partition_writer.h"
 #include "sql/executor/update_reserver.h"
+#include "transaction/keys.h"
 
 namespace walshift::sql {
 namespace {
@@ -26,15 +28,46 @@ bool keep_row_if(bool is_match, std::optional<LockedRow>& row, Execution& execut
   return is_match;
 }
 
+// `leaf` is null unless the table of `item` is partitioned.
+void store_locked_row(const FromItem& item, const catalog::PartitionNode* leaf,
+                      const LockedRow& row, Execution& execution) {
+  leaf != nullptr ? copy_partition_row(*leaf, row.values, item.variables.first, execution)
+                  : execution.copy_to_variables(item.variables, row.values);
+}
+
+// Like evaluate_row_key, and locks the row's `leaf`. A primary key includes all partition keys.
+std::optional<std::string> evaluate_partition_row_key(const LockByKey& step,
+                                                      PartitionLocker& locker,
+                                                      const catalog::PartitionNode*& leaf,
+                                                      Execution& execution) {
+  const std::vector<catalog::AttributeNumber>& columns = step.path.index->columns;
+  absl::InlinedVector<types::Value, 4> values(columns.size());
+  if (!evaluate_equalities(step.path.ranges[0], execution, values)) {
+    return std::nullopt;
+  }
+  const std::span<types::Value> row = execution.get_variables(step.item->variables);
+  for (size_t position = 0; position < columns.size(); ++position) {
+    row[columns[position] - 1] = values[position];
+  }
+  leaf = &locker.lock_routed_leaf(row);
+  return leaf->is_leaf() ? std::optional(transaction::make_row_key(*leaf->table, values))
+                         : std::nullopt;
+}
+
 RowStream open_key_stream(const LockByKey& step, Execution& execution) {
   const FromItem* item = step.item;
-  const std::optional<std::string> key = evaluate_row_key(*item->table, step.path, execution);
+  PartitionLocker locker(item->partitions, execution.get_transaction());
+  const catalog::PartitionNode* leaf = nullptr;
+  const std::optional<std::string> key =
+      item->partitions.tree != nullptr ? evaluate_partition_row_key(step, locker, leaf, execution)
+                                       : evaluate_row_key(*item->table, step.path, execution);
   if (!key) {
     co_return;
   }
-  ScanCounter counter(item->table->oid, /*uses_index=*/true);
+  const catalog::Table& table = leaf != nullptr ? *leaf->table : *item->table;
+  ScanCounter counter(table.oid, /*uses_index=*/true);
   if (const auto outcome =
-          UpdateReserver::try_reserve_row(*item, *key, /*is_scanned=*/false, execution);
+          UpdateReserver::try_reserve_row(*item, leaf, *key, /*is_scanned=*/false, execution);
       outcome != kRefused) {
     counter.count_scan();
     if (outcome == kReserved) {
@@ -51,14 +84,14 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
     co_return;
   }
   std::optional<LockedRow> row = execution.get_transaction().get_row_locker().lock_scanned_row(
-      *item->table, *key, item->wait_policy, item->lock_mode);
+      table, *key, item->wait_policy, item->lock_mode);
   counter.count_scan();
   if (!row || row->is_written_by_statement) {
     EnclosingWrite::check_skipped_row(execution.get_session(), *key);
     co_return;
   }
   counter.count_row();
-  execution.copy_to_variables(item->variables, row->values);
+  store_locked_row(*item, leaf, *row, execution);
   // The confirmed version may fail the conditions, so the row count tells about this one.
   if (!step.conditions.empty()) {
     execution.get_transaction().get_row_locker().reveal_row(*row);
@@ -75,15 +108,23 @@ bool lock_targets(const LockRows& step, Execution& execution,
   std::optional<LockedRow> row;
   for (const auto& [item, row_key_variable] : step.targets) {
     const std::string_view key = execution.get_variable(row_key_variable).get_bytes();
+    PartitionLocker locker(item->partitions, execution.get_transaction());
+    const catalog::PartitionNode* leaf = nullptr;
+    if (item->partitions.tree != nullptr && (leaf = locker.lock_scanned_leaf(key)) == nullptr) {
+      return false;
+    }
     if (step.targets.size() == 1) {
       if (const auto outcome =
-              UpdateReserver::try_reserve_row(*item, key, /*is_scanned=*/true, execution);
+              UpdateReserver::try_reserve_row(*item, leaf, key, /*is_scanned=*/true, execution);
           outcome != kRefused) {
         return outcome == kReserved;
       }
     }
     row = execution.get_transaction().get_row_locker().lock_scanned_row(
-        *item->table, key, item->wait_policy, item->lock_mode);
+        leaf != nullptr ? *leaf->table : *item->table, key, item->wait_policy, item->lock_mode);
+    if (!row && leaf != nullptr && item->wait_policy != transaction::WaitPolicy::kSkip) {
+      locker.check_bounds_unchanged(*leaf);
+    }
     if (!row || row->is_written_by_statement) {
       EnclosingWrite::check_skipped_row(execution.get_session(), key);
       return false;
@@ -92,7 +133,7 @@ bool lock_targets(const LockRows& step, Execution& execution,
       if (!snapshot_values) {
         execution.save_variables(step.recheck.variables, snapshot_values.emplace());
       }
-      execution.copy_to_variables(item->variables, row->values);
+      store_locked_row(*item, leaf, *row, execution);
     }
   }
   return keep_row_if(!snapshot_values || step.recheck.evaluate_steps(*snapshot_values, execution),

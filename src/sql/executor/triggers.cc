@@ -98,7 +98,10 @@ bool TableTriggers::is_selected(const Trigger& trigger, uint32_t timing, uint32_
   return operation != kUpdate || trigger.columns.empty() ||
          absl::c_any_of(trigger.columns, [&](catalog::AttributeNumber number) {
            return is_assigned(number) ||
-                  absl::c_any_of(table_->get_column(number).generation_columns, is_assigned);
+                  absl::c_any_of((trigger.has_type(kRow) ? *row_table_ : *table_)
+                                     .get_column(number)
+                                     .generation_columns,
+                                 is_assigned);
          });
 }
 
@@ -124,8 +127,8 @@ void TableTriggers::begin_statement(uint32_t operation, Assignments assignments)
 
 bool TableTriggers::prepare_row(uint32_t operation, const Row& old_row, Row& new_row,
                                 Assignments assignments) {
-  for (const Trigger& trigger : table_->triggers) {
-    const TriggerCall call{*table_, trigger, operation, old_row, new_row};
+  for (const Trigger& trigger : row_table_->triggers) {
+    const TriggerCall call{*row_table_, trigger, operation, old_row, new_row};
     if (!is_selected(trigger, kRow | kBefore, operation, assignments) ||
         !satisfies_condition(call, session_)) {
       continue;
@@ -143,12 +146,12 @@ bool TableTriggers::prepare_row(uint32_t operation, const Row& old_row, Row& new
 
 void TableTriggers::record_row(uint32_t operation, const Row& old_row, const Row& new_row,
                                Execution& execution, Assignments assignments) {
-  for (const Trigger& trigger : table_->triggers) {
+  for (const Trigger& trigger : row_table_->triggers) {
     if (is_selected(trigger, kRow, operation, assignments) &&
-        satisfies_condition({*table_, trigger, operation, old_row, new_row}, session_)) {
+        satisfies_condition({*row_table_, trigger, operation, old_row, new_row}, session_)) {
       const Value header[] = {Value::from_integer(trigger.oid),
                               Value::from_integer(session_.get_role_oid()),
-                              Value::from_integer(operation)};
+                              Value::from_integer(operation), Value::from_integer(row_table_->oid)};
       row_events_.add_values(header, execution);
       row_events_.add_values(old_row, execution);
       row_events_.add_values(new_row, execution);
@@ -160,18 +163,20 @@ void TableTriggers::fire_queued_triggers() {
   SpillQueue row_events = std::exchange(row_events_, {});
   for (Row header; row_events.has_rows();) {
     runtime::yield_if_due();
-    check_columns_unchanged(*table_, session_);
     row_events.read_row().unpack_values(header);
-    TriggerEvent event{table_->oid, static_cast<Oid>(header[0].get_integer()),
+    const Table& table =
+        partitions_.empty() ? *table_ : *partitions_.at(static_cast<Oid>(header[3].get_integer()));
+    check_columns_unchanged(table, session_);
+    TriggerEvent event{table.oid, static_cast<Oid>(header[0].get_integer()),
                        static_cast<Oid>(header[1].get_integer()),
                        static_cast<uint32_t>(header[2].get_integer())};
     row_events.read_row().unpack_values(event.old_row);
     row_events.read_row().unpack_values(event.new_row);
-    if (const Trigger& trigger = *table_->find_trigger(event.trigger_oid);
+    if (const Trigger& trigger = *table.find_trigger(event.trigger_oid);
         is_deferred(trigger, session_)) {
       defer_event(std::move(event), session_);
     } else {
-      fire_event(event, *table_, trigger, session_);
+      fire_event(event, table, trigger, session_);
     }
   }
   for (const TriggerEvent& event : std::exchange(statement_events_, {})) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <vector>
@@ -20,6 +21,11 @@ class TableTriggers {
 
   TableTriggers(catalog::TablePtr table, SessionContext& session)
       : table_(std::move(table)), session_(session) {}
+
+  // Makes the row triggers those of a partition of the table, whose columns the rows then have.
+  void select_partition(const catalog::TablePtr& partition) {
+    row_table_ = partitions_.try_emplace(partition->oid, partition).first->second.get();
+  }
 
   // Fires the BEFORE STATEMENT triggers, and queues the AFTER STATEMENT triggers.
   void begin_statement(uint32_t operation, Assignments assignments = {});
@@ -42,6 +48,8 @@ class TableTriggers {
 
   const catalog::TablePtr table_;
   SessionContext& session_;
+  const catalog::Table* row_table_ = table_.get();
+  std::map<Oid, catalog::TablePtr> partitions_;
   SpillQueue row_events_;  // Three rows each: the other fields of a TriggerEvent, and its rows.
   std::vector<TriggerEvent> statement_events_;
 };

@@ -8,16 +8,42 @@
 #include "sql/executor/linearizer.h"
 
 namespace walshift::sql {
+namespace {
+
+// True if a reservation that was planned for `root` is also right for `leaf`.
+bool has_same_rules(const catalog::PartitionNode& leaf, const catalog::Table& root) {
+  const catalog::Table& table = *leaf.table;
+  return leaf.from_root.is_identity() && !leaf.has_own_checks && table.triggers.empty() &&
+         table.primary_key.has_value() == root.primary_key.has_value() &&
+         table.foreign_keys.size() == root.foreign_keys.size() &&
+         std::ranges::all_of(table.indexes,
+                             [&](const catalog::Index& index) {
+                               return index.inherited_oid != kInvalidOid &&
+                                      leaf.parent->parent == nullptr;
+                             }) &&
+         std::ranges::equal(table.columns, root.columns, {}, &catalog::Column::is_reservable,
+                            &catalog::Column::is_reservable);
+}
+
+}  // namespace
 
 UpdateReserver::UpdateReserver(const ReservationPlan& plan, Execution& execution)
     : plan_(plan), target_(plan.update->target), execution_(execution) {
   execution.set_reserver(this);
 }
 
-UpdateReserver::Outcome UpdateReserver::reserve_row(const FromItem& item, std::string_view key,
-                                                    bool is_scanned) {
-  if (item.variables.first != target_.old_row.first) {
+UpdateReserver::Outcome UpdateReserver::reserve_row(const FromItem& item,
+                                                    const catalog::PartitionNode* leaf,
+                                                    std::string_view key, bool is_scanned) {
+  if (item.variables.first != target_.old_row.first ||
+      (leaf != nullptr && !has_same_rules(*leaf, *target_.table))) {
     return Outcome::kRefused;
+  }
+  if (leaf != nullptr) {
+    catalog::check_replica_identity(*execution_.get_transaction().get_catalog(), *leaf->table,
+                                    catalog::RowOperation::kUpdate);
+    execution_.get_variable(target_.new_row.first + target_.new_row.count) =
+        types::Value::from_integer(leaf->table->oid);
   }
   const auto describe = [&](const types::Row& row, transaction::ReservedUpdate& update) {
     // A join, or the ordinary path, continues with the row that the scan has read.
@@ -40,7 +66,8 @@ UpdateReserver::Outcome UpdateReserver::reserve_row(const FromItem& item, std::s
     }
   };
   execution_.get_locked_row().reset();
-  return execution_.get_transaction().get_reserver().try_reserve_row(target_.table, key, describe);
+  return execution_.get_transaction().get_reserver().try_reserve_row(
+      leaf != nullptr ? leaf->table : target_.table, key, describe);
 }
 
 bool UpdateReserver::describe_update(bool is_scanned, transaction::ReservedUpdate& update) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalog/partition_tree.h"
 #include "sql/executor/execution.h"
 
 namespace walshift::sql {
@@ -26,14 +27,16 @@ class UpdateReserver {
 
   // `is_scanned` is true if the snapshot's version of the row satisfies WHERE. After kReserved, the
   // execution has no locked row, and its frame has the new row apart from the reservable columns.
-  static Outcome try_reserve_row(const FromItem& item, std::string_view key, bool is_scanned,
-                                 Execution& execution) {
+  static Outcome try_reserve_row(const FromItem& item, const catalog::PartitionNode* leaf,
+                                 std::string_view key, bool is_scanned, Execution& execution) {
     UpdateReserver* reserver = execution.get_reserver();
-    return reserver == nullptr ? Outcome::kRefused : reserver->reserve_row(item, key, is_scanned);
+    return reserver == nullptr ? Outcome::kRefused
+                               : reserver->reserve_row(item, leaf, key, is_scanned);
   }
 
  private:
-  Outcome reserve_row(const FromItem& item, std::string_view key, bool is_scanned);
+  Outcome reserve_row(const FromItem& item, const catalog::PartitionNode* leaf,
+                      std::string_view key, bool is_scanned);
   bool describe_update(bool is_scanned, transaction::ReservedUpdate& update);
 
   const ReservationPlan& plan_;

@@ -94,8 +94,12 @@ void Explainer::name_table_columns(const catalog::Table& table, VariableRange va
   if (const size_t count = table_reference_counts_[name]++; count > 0) {
     name += fmt::format("_{}", count);
   }
-  name_columns(table.columns, variables,
-               qualifies_columns_ ? types::quote_identifier(name) + "." : "");
+  const std::string prefix = qualifies_columns_ ? types::quote_identifier(name) + "." : "";
+  const auto column_count = static_cast<uint32_t>(table.columns.size());
+  name_columns(table.columns, {variables.first, column_count}, prefix);
+  if (table.is_partitioned()) {
+    name_variable(variables.first + column_count, prefix + "tableoid");
+  }
 }
 
 std::string Explainer::format_variable(VariableIndex variable) const {

@@ -18,11 +18,16 @@ class Explainer {
  public:
   // The arguments must outlive the explainer.
   Explainer(const BoundStatement& statement, const Subplans& subplans,
-            const PlanStatistics& statistics, const types::FormatOptions& format_options)
+            const PlanStatistics& statistics, const types::FormatOptions& format_options,
+            Execution& execution)
       : subplans_(subplans),
         statistics_(statistics),
         format_options_(format_options),
+        execution_(execution),
         qualifies_columns_(statement.tables.size() > 1) {}
+
+  // It has the parameters of the statement, and runs no operator.
+  Execution& get_execution() const { return execution_; }
 
   PlanNode describe_operator(const Operator& step);
   PlanNode describe_modification(const StatementBody& body, const Operator& root);
@@ -60,6 +65,7 @@ class Explainer {
   const Subplans& subplans_;
   const PlanStatistics& statistics_;
   const types::FormatOptions& format_options_;
+  Execution& execution_;
   const bool qualifies_columns_;
   StackGuard stack_guard_;
   absl::flat_hash_map<VariableIndex, std::string> variable_names_;

@@ -8,6 +8,7 @@
 #include "sql/executor/join.h"
 #include "sql/executor/merge_append.h"
 #include "sql/executor/merge_join.h"
+#include "sql/executor/partition_scan.h"
 #include "sql/executor/relational.h"
 #include "sql/executor/row_lock.h"
 #include "sql/executor/runs.h"
@@ -99,6 +100,41 @@ void IndexUnion::describe_step(Explainer& explainer, PlanNode& node) const {
   }
   node.add_property("Indexes", fmt::to_string(fmt::join(names, ", ")));
   node.add_property("Index Cond", fmt::to_string(fmt::join(conditions, " OR ")));
+}
+
+void PartitionScan::describe_step(Explainer& explainer, PlanNode& node) const {
+  constexpr size_t kMaxNameCount = 10;
+  node = {merge_keys.empty() ? "Append" : "Merge Append", item->table->name};
+  explainer.name_table_columns(*item->table, item->variables);
+  std::vector<std::string> texts;
+  PartitionPruning known_pruning = pruning;
+  for (std::vector<KeyRanges>& conditions : known_pruning.conditions) {
+    for (const KeyRanges& condition : conditions) {
+      const std::vector<IndexRange>& ranges = condition.ranges;
+      texts.push_back(format_list(ranges.size(), " OR ", [&](size_t index) {
+        return format_range(ranges[index], explainer, node);
+      }));
+    }
+    std::erase_if(conditions, [](const KeyRanges& condition) { return !condition.is_known; });
+  }
+  node.add_property("Partition Cond", fmt::to_string(fmt::join(texts, kAnd)));
+
+  const catalog::PartitionTree& tree = *item->partitions.tree;
+  const PartitionList leaves = known_pruning.select_leaves(tree, explainer.get_execution());
+  const std::string names = format_list(
+      std::min(leaves.size(), kMaxNameCount), ", ",
+      [&](size_t index) { return types::quote_identifier(leaves[index]->table->name); });
+  node.add_property(
+      "Partitions",
+      fmt::format("{} of {}{}", leaves.size(), tree.get_leaves().size(),
+                  leaves.empty() || leaves.size() > kMaxNameCount ? "" : ": " + names));
+  for (size_t index = 0; index < shape_scans.size(); ++index) {
+    if (std::ranges::count(leaves, index, &catalog::PartitionNode::shape_index) > 0) {
+      const IndexUnion& scan = shape_scans[index];
+      scan.paths.empty() ? scan.table_scan.describe_step(explainer, node.children.emplace_back())
+                         : scan.describe_step(explainer, node.children.emplace_back());
+    }
+  }
 }
 
 // The index condition shows the array or subquery, so the node stays empty.

@@ -45,6 +45,7 @@ class BarrierAnalyzer {
     return std::ranges::any_of(preserved_tables_, [&](const FromItem* table) {
       return std::ranges::any_of(table->indexes, [&](const BoundIndex& bound) {
         return bound.index->is_valid && !bound.predicate &&
+               table->table->find_index(bound.index->oid) != nullptr &&
                std::ranges::any_of(bound.keys, [&](const Expression& key) {
                  return are_expressions_equal(key, expression);
                });

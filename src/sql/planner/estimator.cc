@@ -43,7 +43,7 @@ void Estimator::add_table(const FromItem& item) {
       inputs_ != nullptr ? assumptions_.use_statistics(table.storage_id, *inputs_) : nullptr;
   // A table that was empty, such as a queue, tells nothing about its next rows.
   const bool is_analyzed = statistics != nullptr && statistics->row_count > 0;
-  TableSize& size = table_sizes_[&item];
+  TableSize& size = table_sizes_[{table.oid, item.variables.first}];
   if (is_analyzed) {
     const auto row_count = static_cast<double>(statistics->row_count);
     size = {row_count, static_cast<double>(statistics->get_average_row_size()),

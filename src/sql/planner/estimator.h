@@ -33,7 +33,9 @@ class Estimator {
     aliases_.try_emplace(variable, &definition);
   }
 
-  TableSize get_table_size(const FromItem& item) const { return table_sizes_.at(&item); }
+  TableSize get_table_size(const FromItem& item) const {
+    return table_sizes_.at({item.table->oid, item.variables.first});
+  }
   Distribution find_distribution(const Expression& expression) const;
   const MembershipTest* find_membership_test(const Expression& condition) const {
     return find_membership_(condition);
@@ -71,7 +73,7 @@ class Estimator {
   PlanInputs* const inputs_;
   PlanAssumptions& assumptions_;
   const MembershipFinder find_membership_;
-  absl::flat_hash_map<const FromItem*, TableSize> table_sizes_;
+  absl::flat_hash_map<std::pair<Oid, VariableIndex>, TableSize> table_sizes_;
   absl::flat_hash_map<VariableIndex, Distribution> columns_;
   std::vector<std::pair<const Expression*, Distribution>> index_expressions_;
   absl::flat_hash_map<VariableIndex, const Expression*> aliases_;

@@ -51,7 +51,7 @@ void use_locking_lookup(Candidate& plan, const FromItems& items,
   const Conjuncts conjuncts = planner.list_conjuncts(where);
   AccessChoice choice = list_access_choices(*items[0], conjuncts, {}, usage.read_variables,
                                             planner.get_estimator())[0];
-  if (choice.paths[0].has_whole_primary_key) {
+  if (choice.paths[0].has_whole_primary_key && choice.has_at_most_one_row) {
     plan.set_root(LockByKey{items[0], std::move(choice.paths[0]),
                             list_ordered_expressions(choice.remove_enforced(conjuncts)),
                             std::move(plan.root)});

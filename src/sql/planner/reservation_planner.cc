@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "catalog/partition_tree.h"
 #include "sql/functions/function.h"
 #include "sql/planner/conditions.h"
 
@@ -22,6 +23,16 @@ bool can_change_fail(const catalog::Table& table, catalog::AttributeNumber numbe
            return (index->is_unique || index->has_expressions()) &&
                   (has_column(index->columns) || has_column(index->expression_columns));
          });
+}
+
+bool may_change_partition(const Update& update) {
+  const ModifyTarget& target = update.target;
+  const auto has_assigned_key = [&](const catalog::PartitionTreePtr& tree) {
+    return tree != nullptr && std::ranges::any_of(update.assignments, [&](const Assignment& each) {
+             return tree->is_key_column(target.table->columns[each.column_index].name);
+           });
+  };
+  return has_assigned_key(target.partitions.tree) || has_assigned_key(target.enclosing_tree);
 }
 
 // A refused reservation evaluates its expressions again.
@@ -194,7 +205,7 @@ std::shared_ptr<const ReservationPlan> plan_reservation(const Update& update) {
     return update.target.table->columns[assignment.column_index].is_reservable;
   });
   // A commit applies reservations without evaluating expressions.
-  return has_delta && update.target.generated_values.empty()
+  return has_delta && update.target.generated_values.empty() && !may_change_partition(update)
              ? ReservationPlanner(update).make_plan()
              : nullptr;
 }

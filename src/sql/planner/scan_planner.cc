@@ -4,6 +4,7 @@
 #include "sql/executor/table_scan.h"
 #include "sql/planner/access_path.h"
 #include "sql/planner/filter_planner.h"
+#include "sql/planner/partition_planner.h"
 
 namespace walshift::sql {
 namespace {
@@ -36,12 +37,25 @@ class ScanPlanner {
   }
 
   Candidate choose_plan() {
-    const std::vector<AccessChoice> choices =
-        list_access_choices(item_, conjuncts_, goal_, variables_, estimator_);
+    const catalog::PartitionTreePtr& tree = item_.partitions.tree;
+    Candidate plan = tree != nullptr && !tree->get_leaves().empty() ? plan_partitions(*tree)
+                                                                    : choose_access(item_).second;
+    if (!plan.has_at_most_one_row) {
+      planner_.record_table_scan();
+    }
+    return plan;
+  }
+
+ private:
+  // Returns the cheapest way to read `item`, which is item_ or has one of its shapes, and its plan.
+  std::pair<AccessChoice, Candidate> choose_access(const FromItem& item) {
+    std::vector<AccessChoice> choices =
+        list_access_choices(item, conjuncts_, goal_, variables_, estimator_);
     // Statistics cannot tell that a queue's pending rows are all at one end of its primary key.
     const bool stops_early = goal_.fraction < 1 && goal_.fraction * row_count_ <= kMaxEarlyRowCount;
+    AccessChoice* best_choice = nullptr;
     Candidate best;
-    for (const AccessChoice& choice : choices) {
+    for (AccessChoice& choice : choices) {
       if (stops_early && std::ranges::any_of(choices, [&](const AccessChoice& other) {
             return is_narrower(other, choice);
           })) {
@@ -51,15 +65,37 @@ class ScanPlanner {
       if (!best.root ||
           plan.estimate.get_cost(goal_.fraction) < best.estimate.get_cost(goal_.fraction)) {
         best = std::move(plan);
+        best_choice = &choice;
       }
     }
-    if (!best.has_at_most_one_row) {
-      planner_.record_table_scan();
-    }
-    return best;
+    return {best_choice != nullptr ? std::move(*best_choice) : AccessChoice(), std::move(best)};
   }
 
- private:
+  // Each shape gets its own access paths. One filter follows, with the conditions that any lacks.
+  Candidate plan_partitions(const catalog::PartitionTree& tree) {
+    PlannedPruning pruning = plan_pruning(item_, conjuncts_, estimator_);
+    PartitionScan scan{&item_, std::move(pruning.pruning)};
+    std::optional<AccessChoice> combined;
+    FromItem shape_item = item_;
+    for (const catalog::TablePtr& shape : tree.get_shapes()) {
+      shape_item.table = shape;
+      AccessChoice choice = choose_access(shape_item).first;
+      if (choice.paths.empty()) {
+        return {};
+      }
+      scan.shape_scans.push_back(choice.paths.size() > 1 ? IndexUnion{make_scan({}), choice.paths}
+                                                         : IndexUnion{make_scan(choice.paths[0])});
+      combined = combined ? combine_choices(*std::move(combined), choice) : std::move(choice);
+    }
+    if (!pruning.selects_one_leaf) {
+      plan_merge(scan, std::span(goal_.order).first(combined->ordered_key_count), variables_);
+      combined->ordered_key_count = scan.merge_keys.size();
+      combined->has_at_most_one_row = false;
+    }
+    add_partition_costs(*combined, pruning, scan);
+    return finish_plan(*combined, std::move(scan), /*ascending_variable=*/std::nullopt);
+  }
+
   TableScan make_scan(AccessPath path) const {
     return {&item_, std::move(path), planner_.get_row_key_variable(item_), unused_columns_};
   }
@@ -100,21 +136,26 @@ class ScanPlanner {
   }
 
   Candidate plan_choice(const AccessChoice& choice) const {
+    Operator scan = choice.paths.size() > 1 ? Operator(IndexUnion{make_scan({}), choice.paths})
+                                            : make_scan(choice.paths[0]);
+    // The hash table would return the rows in the order of the primary key.
+    if (choice.paths.size() == 1 && goal_.order.empty() && has_outer_key(choice) &&
+        !item_.table->is_partitioned()) {
+      scan.set_estimate(choice.estimate);
+      scan = make_adaptive_lookup(choice.paths[0], std::move(scan));
+    }
+    return finish_plan(choice, std::move(scan), find_ascending_variable(choice));
+  }
+
+  Candidate finish_plan(const AccessChoice& choice, Operator scan,
+                        std::optional<VariableIndex> ascending_variable) const {
     Candidate plan{.estimate = choice.estimate,
                    .ordered_key_count = choice.ordered_key_count,
                    .has_at_most_one_row = choice.has_at_most_one_row,
                    .has_outer_key = has_outer_key(choice)};
-    if (choice.paths.size() > 1) {
-      plan.set_root(IndexUnion{make_scan({}), choice.paths});
-    } else {
-      plan.set_root(make_scan(choice.paths[0]));
-      // The hash table would return the rows in the order of the primary key.
-      if (plan.has_outer_key && goal_.order.empty()) {
-        plan.set_root(make_adaptive_lookup(choice.paths[0], plan.root));
-      }
-    }
+    plan.set_root(std::move(scan));
     add_conditions(plan, choice.remove_enforced(conjuncts_), variables_, goal_, planner_,
-                   find_ascending_variable(choice));
+                   ascending_variable);
     Estimate& estimate = plan.estimate;
     estimate.row_count = std::min(row_count_, choice.estimate.row_count);
     if (goal_.fraction < 1 && estimate.row_count < 0.99 * choice.estimate.row_count) {

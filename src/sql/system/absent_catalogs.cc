@@ -1,5 +1,5 @@
 // The catalogs and functions for the kinds of objects that users cannot create in Walshift, such
-// as policies and partitions. Tools query them regardless.
+// as foreign tables. Tools query them regardless.
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
 
@@ -13,13 +13,6 @@ void add_absent_object_functions(FunctionRegistry& registry) {
   registry.add_scalar("pg_get_statisticsobjdef_columns", {kOid}, kText, return_null);
   registry.add_scalar("pg_is_other_temp_schema", {kOid}, kBool,
                       [](const FunctionCall&) { return Value::from_bool(false); });
-  for (const char* name : {"pg_partition_ancestors", "pg_partition_tree"}) {
-    registry.add_function({.name = name,
-                           .parameters = {kRegclass},
-                           .result_type = kRegclass,
-                           .output_columns = {{"relid", kRegclass}},
-                           .generate = [](const FunctionCall&) { return make_row_generator({}); }});
-  }
 }
 
 }  // namespace
@@ -42,7 +35,6 @@ void add_absent_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functio
            "oid:oid srvname:name srvowner:oid srvfdw:oid srvtype:text srvversion:text srvacl:_text "
            "srvoptions:_text"},
           {"pg_foreign_table", 3118, "ftrelid:oid ftserver:oid ftoptions:_text"},
-          {"pg_inherits", 2611, "inhrelid:oid inhparent:oid inhseqno:int4 inhdetachpending:bool"},
           {"pg_init_privs", 3394,
            "objoid:oid classoid:oid objsubid:int4 privtype:char initprivs:_text"},
           {"pg_largeobject_metadata", 2995, "oid:oid lomowner:oid lomacl:_text"},
@@ -54,8 +46,6 @@ void add_absent_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functio
            "oprright:oid oprresult:oid oprcode:regproc"},
           {"pg_opfamily", 2753, "oid:oid opfmethod:oid opfname:name opfnamespace:oid opfowner:oid"},
           {"pg_parameter_acl", 6243, "oid:oid parname:text paracl:_text"},
-          {"pg_partitioned_table", 3350,
-           "partrelid:oid partstrat:char partnatts:int2 partattrs:int2vector partclass:oidvector"},
           {"pg_policies", kInvalidOid,
            "schemaname:name tablename:name policyname:name permissive:text roles:_name cmd:text "
            "qual:text with_check:text"},

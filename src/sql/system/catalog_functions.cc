@@ -257,8 +257,8 @@ std::string format_index_definition(const catalog::Table& table, const catalog::
                    deparse_order(index.get_order(position)));
   }
   return fmt::format(
-      "CREATE {}INDEX {} ON {} USING {} ({}){}{}{}{}", index.is_unique_key() ? "UNIQUE " : "",
-      quote_identifier(index.name),
+      "CREATE {}INDEX {} ON {}{} USING {} ({}){}{}{}{}", index.is_unique_key() ? "UNIQUE " : "",
+      quote_identifier(index.name), table.is_partitioned() ? "ONLY " : "",
       catalog.format_table_name(table, options.is_pretty ? options.environment.search_path
                                                          : std::span<const std::string>()),
       get_method_name(index), fmt::join(keys, ", "), format_included_columns(table, index),

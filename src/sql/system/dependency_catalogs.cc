@@ -48,6 +48,10 @@ class DependencyWriter {
     }
     visit_column_oids(catalog_, rows_, [this](const catalog::Table& table, Oid first_oid) {
       add_row({kClassCatalogOid, table.oid}, {kNamespaceCatalogOid, table.schema_oid});
+      if (table.partition_bound) {
+        add_row({kClassCatalogOid, table.oid}, {kClassCatalogOid, table.partition_bound->table_oid},
+                kAutomatic);
+      }
       add_columns(table, first_oid);
       add_indexes(table);
       add_constraints(table);

@@ -1,6 +1,7 @@
 // The catalogs and functions that describe publications.
 #include "sql/functions/registry.h"
 #include "sql/system/relation_builder.h"
+#include "transaction/transaction.h"
 
 namespace walshift::sql::system {
 namespace {
@@ -21,12 +22,14 @@ std::vector<PublishedTable> list_published_tables(const Catalog& catalog,
                                                   const catalog::Publication& publication) {
   std::vector<PublishedTable> tables;
   for (const auto& [oid, table] : iterate_with_yields(catalog.list_tables())) {
-    if (publication.includes_schema(table->schema_oid) && !table->is_view() &&
-        !table->is_unlogged) {
-      tables.push_back({table.get()});
-    } else if (const catalog::PublicationTable* entry = publication.find_table(oid)) {
-      tables.push_back({table.get(), entry->columns, get_row_filter(*entry)});
+    if (find_published_table(catalog, publication, *table) != table.get()) {
+      continue;
     }
+    const catalog::PublicationTable* entry =
+        publication.includes_schema(table->schema_oid) ? nullptr : publication.find_table(oid);
+    tables.push_back(entry == nullptr
+                         ? PublishedTable{table.get()}
+                         : PublishedTable{table.get(), entry->columns, get_row_filter(*entry)});
   }
   for (auto& [table, columns, row_filter] : iterate_with_yields(tables)) {
     const bool has_all_columns = columns.empty();
@@ -100,7 +103,8 @@ void add_published_table_rows(const Catalog& catalog, RowBuilder& rows) {
 
 RowGenerator generate_published_tables(const FunctionCall& call) {
   call.session.check_publications_are_current();
-  const Catalog& catalog = get_session_catalog(call.session);
+  const catalog::CatalogPtr shared_catalog = call.session.get_transaction().get_catalog();
+  const Catalog& catalog = *shared_catalog;
   std::vector<types::Row> rows;
   for (const types::Value& name : call.arguments) {
     const std::string_view text = name.is_null() ? "" : name.get_text();
@@ -114,6 +118,16 @@ RowGenerator generate_published_tables(const FunctionCall& call) {
                       row_filter});
     }
   }
+  // The changes of a partition arrive under the name of the highest published table.
+  std::set<Oid> oids;
+  for (const types::Row& row : rows) {
+    oids.insert(static_cast<Oid>(row[1].get_integer()));
+  }
+  std::erase_if(rows, [&](const types::Row& row) {
+    return std::ranges::count_if(
+               catalog.list_lineage(*catalog.find_table(static_cast<Oid>(row[1].get_integer()))),
+               [&](const catalog::Table* table) { return oids.contains(table->oid); }) > 1;
+  });
   return make_row_generator(std::move(rows));
 }
 

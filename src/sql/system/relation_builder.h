@@ -127,6 +127,7 @@ void add_comment_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functi
 void add_function_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_trigger_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_extension_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
+void add_partition_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_absent_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);
 void add_dependency_catalogs(VirtualTableRegistry& registry);
 void add_sequence_catalogs(VirtualTableRegistry& tables, FunctionRegistry& functions);

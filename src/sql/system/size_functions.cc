@@ -28,6 +28,9 @@ struct Parts {
 uint64_t estimate_size(const catalog::Relation& relation, Parts parts, SessionContext& session) {
   const transaction::Database& database = session.get_transaction().get_database();
   uint64_t size = 0;
+  if (relation.table != nullptr && relation.table->is_partitioned()) {
+    return size;
+  }
   if (relation.is_table()) {
     if (const catalog::StorageId storage_id = relation.table->storage_id; parts.includes_relation) {
       size += std::max(database.estimate_storage_size(storage_id), kBlockSize) +

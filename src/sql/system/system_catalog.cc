@@ -16,6 +16,7 @@ void add_system_catalog(VirtualTableRegistry& tables, FunctionRegistry& function
   system::add_function_catalogs(tables, functions);
   system::add_trigger_catalogs(tables, functions);
   system::add_extension_catalogs(tables, functions);
+  system::add_partition_catalogs(tables, functions);
   system::add_absent_catalogs(tables, functions);
   system::add_dependency_catalogs(tables);
   system::add_sequence_catalogs(tables, functions);

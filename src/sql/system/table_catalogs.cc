@@ -1,5 +1,6 @@
 // The catalogs that describe schemas, tables and indexes.
 #include "sql/binder/column_name.h"
+#include "sql/binder/partition_display.h"
 #include "sql/system/relation_builder.h"
 #include "sql/system/statistics_catalogs.h"
 
@@ -25,6 +26,30 @@ void add_namespace_rows(const Catalog& catalog, RowBuilder& rows) {
                   {"nspname", schema->name},
                   {"nspowner", get_owner_oid(catalog, oid)},
                   {"nspacl", make_grant_list(catalog, oid)}});
+  }
+}
+
+void assign_partition_columns(const Catalog& catalog, const catalog::Table& table,
+                              RowBuilder& rows) {
+  if (table.is_partitioned()) {
+    rows.update_last_row({{"relam", kInvalidOid},
+                          {"relfilenode", 0},
+                          {"relhassubclass", !catalog.list_partitions(table.oid).empty()}});
+  }
+  if (table.partition_bound) {
+    rows.update_last_row(
+        {{"relispartition", true},
+         {"relpartbound",
+          format_partition_bound(table, make_display_options(catalog, rows.get_session()))}});
+  }
+}
+
+// `inherited_oid` is the original of the last row's constraint, or kInvalidOid.
+void assign_constraint_inheritance(Oid inherited_oid, bool has_parent_id, RowBuilder& rows) {
+  if (inherited_oid != kInvalidOid) {
+    rows.update_last_row({{"conislocal", false},
+                          {"coninhcount", 1},
+                          {"conparentid", has_parent_id ? inherited_oid : kInvalidOid}});
   }
 }
 
@@ -59,13 +84,17 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
                           {"relrowsecurity", table->has_row_security},
                           {"relfrozenxid", rows.get_frozen_xid()}});
     assign_size_estimates(*table, rows);
+    assign_partition_columns(catalog, *table, rows);
     for (const catalog::Index* index : indexes) {
-      add_class(*index, table->schema_oid, 'i', list_all_columns(*index).size());
+      add_class(*index, table->schema_oid, static_cast<char>(table->get_index_kind()),
+                list_all_columns(*index).size());
       rows.update_last_row(
           {{"relam", index->is_inverted()                           ? kGinMethodOid
                      : index->method == catalog::IndexMethod::kHash ? kHashMethodOid
                                                                     : kBtreeMethodOid},
-           {"relfilenode", index->storage_id},
+           {"relfilenode", table->has_rows() ? index->storage_id : 0},
+           {"relispartition", index->inherited_oid != kInvalidOid},
+           {"relhassubclass", table->is_partitioned()},
            {"relpersistence", persistence}});
     }
   }
@@ -132,6 +161,8 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
           {{"attnotnull", column.is_not_null},
            {"atthasdef", find_visible_default(column, options.environment).has_value()},
            {"attidentity", column.identity},
+           {"attislocal", !table->partition_bound},
+           {"attinhcount", table->partition_bound.has_value()},
            {"attgenerated", column.is_generated() ? 's' : '\0'},
            {"attisdropped", column.is_dropped},
            {"atttypid", column.is_dropped ? kInvalidOid : column.type.oid}});
@@ -224,6 +255,9 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
                        : index->is_exclusion   ? 'x'
                                                : 'u');
         rows.update_last_row({{"conindid", index->oid}});
+        if (const catalog::Index* original = catalog.find_relation(index->inherited_oid).index) {
+          assign_constraint_inheritance(original->constraint_oid, /*has_parent_id=*/true, rows);
+        }
       }
     }
     for (const catalog::ForeignKey& key : table->foreign_keys) {
@@ -237,6 +271,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
                             {"confupdtype", key.update_action},
                             {"confdeltype", key.delete_action},
                             {"confmatchtype", key.is_match_full ? 'f' : 's'}});
+      assign_constraint_inheritance(key.inherited_oid, /*has_parent_id=*/true, rows);
     }
     for (const catalog::Trigger& trigger : table->triggers) {
       if (trigger.constraint_oid != kInvalidOid) {
@@ -249,6 +284,7 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
     for (const catalog::CheckConstraint& check : table->checks) {
       add_constraint(*table, check.oid, check, 'c');
       rows.update_last_row({{"convalidated", check.is_validated}});
+      assign_constraint_inheritance(check.inherited_oid, /*has_parent_id=*/false, rows);
     }
   }
   visit_column_oids(catalog, rows, [&](const catalog::Table& table, Oid first_oid) {
@@ -259,6 +295,10 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
             .name = fmt::format("{}_{}_not_null", table.name, column.name),
             .columns = {column.number}};
         add_constraint(table, first_oid + column.number - 1, constraint, 'n');
+        if (const catalog::Table* parent = catalog.find_partitioned_table(table);
+            parent != nullptr && parent->find_column(column.name)->is_not_null) {
+          assign_constraint_inheritance(parent->oid, /*has_parent_id=*/false, rows);
+        }
       }
     }
   });

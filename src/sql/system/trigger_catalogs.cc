@@ -99,6 +99,7 @@ void add_trigger_rows(const Catalog&, RowBuilder& rows) {
       }
       rows.add_row({{"oid", trigger.oid},
                     {"tgrelid", table->oid},
+                    {"tgparentid", trigger.inherited_oid},
                     {"tgname", trigger.name},
                     {"tgfoid", trigger.routine_oid},
                     {"tgtype", trigger.type},

@@ -101,6 +101,16 @@ void ObjectLocker::lock_table(Oid table_oid, LockMode mode, WaitPolicy policy) {
   }
 }
 
+void ObjectLocker::lock_partition(Oid table_oid, LockMode mode) {
+  if (context_.is_repeatable_read() || context_.get_options().term == 0) {
+    visibility_.use_snapshot();
+    return lock_table(table_oid, mode);
+  }
+  context_.get_write_state().lock_object(table_oid, mode, WaitPolicy::kWait,
+                                         context_.get_lock_deadline());
+  visibility_.try_refresh_catalog();
+}
+
 void ObjectLocker::lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy) {
   if (acquire_object_lock(object_id, mode, policy)) {
     throw_concurrent_ddl();

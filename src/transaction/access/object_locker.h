@@ -14,6 +14,9 @@ class ObjectLocker {
       : context_(context), visibility_(visibility) {}
 
   void lock_table(Oid table_oid, LockMode mode, WaitPolicy policy = WaitPolicy::kWait);
+  // Like lock_table, for a running statement, which keeps its snapshot.
+  void lock_partition(Oid table_oid, LockMode mode);
+
   // `object_id` is an Oid or any other value that the callers agree on.
   void lock_object(uint64_t object_id, LockMode mode, WaitPolicy policy = WaitPolicy::kWait);
 

@@ -95,9 +95,14 @@ std::optional<LockedRow> RowLocker::lock_scanned_row(const catalog::Table& table
     }
     for (; next_location; next_location = log.find_next_location(location)) {
       location = *std::move(next_location);
-      if (location.key.empty()) {
+      if (location.key.empty() || location.key == kMovedRowKey) {
         visibility_.add_dependency(location.lsn);
         visibility_.reveal_commit(location.lsn);
+        if (!location.key.empty()) {
+          throw Error(
+              sql_state::kSerializationFailure,
+              "tuple to be locked was already moved to another partition due to concurrent update");
+        }
         return std::nullopt;
       }
     }

@@ -322,12 +322,16 @@ void RowWriter::update_index_entry(const catalog::Table& table, const catalog::I
   }
 }
 
-void RowWriter::delete_row(const catalog::Table& table, const LockedRow& row) {
+void RowWriter::delete_row(const catalog::Table& table, const LockedRow& row, bool is_move) {
   publications_.track_publications(table, catalog::RowOperation::kDelete);
+  if (is_move) {
+    visibility_.reveal_commit(row.dependency_lsn);
+    keys_.lock_key(row.key, RowLockMode::kUpdate);
+  }
   const LockedKey old = prepare_row_write(table, row);
   RowEncoder(context_, table).retire_values(*old.value);
   context_.get_write_state().get_write_set().add_write(
-      {EntryType::kDelete, table.oid, old.key, std::nullopt, old.value});
+      {EntryType::kDelete, table.oid, old.key, std::nullopt, old.value, 0, is_move});
   for (const catalog::Index& index : table.indexes) {
     if (index.is_inverted()) [[unlikely]] {
       replace_tokens(table, index, &row, {}, /*new_values=*/nullptr);

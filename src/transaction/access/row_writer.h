@@ -23,7 +23,7 @@ class RowWriter {
   // needs a kUpdate lock. update_row needs kNoKeyUpdate, which it upgrades if a key changes.
   void insert_row(const catalog::Table& table, const RowValues& values);
   void update_row(const catalog::Table& table, const LockedRow& row, const RowValues& new_values);
-  void delete_row(const catalog::Table& table, const LockedRow& row);
+  void delete_row(const catalog::Table& table, const LockedRow& row, bool is_move = false);
 
   // Returns the end LSN of a non-transactional message, which commits at once; for a transactional
   // one, the current end of the WAL. A lean WAL omits messages.
