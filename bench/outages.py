@@ -90,7 +90,8 @@ def record_clients(cluster: FleetCluster, name: str, options: argparse.Namespace
         if not options.no_consumer:
             recording.streams = [create_stream(gateway, SLOT_NAME, directory)]
             consumer = stack.enter_context(start_consumer(
-                cluster, gateway, SLOT_NAME, SLOT_NAME, f"--output-file={directory / SLOT_NAME}"))
+                cluster, gateway, SLOT_NAME, f"--marker={SLOT_NAME}",
+                f"--output-file={directory / SLOT_NAME}"))
         with start_load(options.binary, gateway, PoolOptions(
                 options.parcels, options.sessions, options.rate, workload=options.workload),
                 directory) as load:

@@ -12,11 +12,10 @@ from bench.drill.load import ATTEMPT, COMMITTED, WRONG_RESULT, convert_attempts,
 from harness.checker.arrays import require_all, select_script
 from harness.checker.history import Records
 from harness.checker.streams import check_streams
-from harness.checker.tables import (TableArrays, check_final_tables, fetch_relations,
-                                    get_orders_of_lines)
+from harness.checker.table_ranges import read_equal_tables
+from harness.checker.tables import TableArrays, check_tables, fetch_relations, get_orders_of_lines
 from harness.cluster import Cluster
 from harness.consumer import Stream
-from harness.system import create_directory
 from harness.workload import ORDER
 
 
@@ -66,10 +65,9 @@ def check_recording(recording: Recording, cluster: Cluster, clock_tolerance_seco
     cluster.wait_for_replay(cluster.nodes, timeout=600)
     first_node = cluster.nodes[0]
     requests = convert_attempts(recording.attempts, clock_tolerance_seconds)
-    with create_directory("walshift-tables-") as directory:
-        tables = check_final_tables(cluster.nodes, directory / "tables", requests,
-                                    first_node.fetch_value("SELECT max(parcel_id) FROM parcels"))
-        check_responses(recording.attempts, tables)
+    tables = read_equal_tables(cluster.nodes)
+    check_tables(tables, requests, first_node.fetch_value("SELECT max(parcel_id) FROM parcels"))
+    check_responses(recording.attempts, tables)
     streamed_count = check_streams(recording.streams, requests, tables, fetch_relations(first_node))
     return (f"acknowledged commits: {np.sum(recording.attempts['outcome'] == COMMITTED):,}; "
             f"mode switches: {2 * len(recording.streams)}; "

@@ -81,9 +81,8 @@ def check_replicas(dump: Dump, servers: Sequence[Server]) -> None:
                     raise Violation(f"{table} on {server.name} differs from the first node's")
 
 
-def parse_rows(chunk: Chunk) -> Records:
-    table = chunk.path.name
-    rows = [tuple(line.split("\t")) for line in chunk.read_bytes().decode().splitlines()]
+def parse_text(table: str, text: str) -> Records:
+    rows = [tuple(line.split("\t")) for line in text.splitlines()]
     for row in rows:
         check_constant_columns(table, row)
     records = np.empty(len(rows), [(name, "i8") for name in (*COLUMNS[table], "digest")])
@@ -93,14 +92,21 @@ def parse_rows(chunk: Chunk) -> Records:
     return records
 
 
+def parse_rows(chunk: Chunk) -> Records:
+    return parse_text(chunk.path.name, chunk.read_bytes().decode())
+
+
+def sort_rows(table: str, rows: Records) -> Records:
+    fields = ["line_number", "key"] if table == "order_lines" else ["key"]
+    return np.asarray(rows.take(np.lexsort([rows[field] for field in fields])))
+
+
 def read_dump(directory: Path) -> TableArrays:
     tables = {}
     with ProcessPoolExecutor() as pool:
         for table in COLUMNS:
             chunks = split_file(directory / table, re.compile(b"\n"))
-            rows = np.concatenate(list(pool.map(parse_rows, chunks)))
-            fields = ["line_number", "key"] if table == "order_lines" else ["key"]
-            tables[table] = rows.take(np.lexsort([rows[field] for field in fields]))
+            tables[table] = sort_rows(table, np.concatenate(list(pool.map(parse_rows, chunks))))
     return tables
 
 
@@ -164,16 +170,22 @@ def check_parcels(parcels: Records, scans: Records, interval: Interval) -> None:
     require_all(is_valid, parcels, "depot_id in parcels is not that of the last scan")
 
 
+def check_tables(tables: TableArrays, requests: Records, parcel_count: int,
+                 interval: Interval = AFTER_ALL_REQUESTS) -> None:
+    """`requests` is sorted by start time. Raises Violation."""
+    requests = requests[:np.count_nonzero(requests["start"] <= interval[1])]
+    check_keys(tables, parcel_count)
+    check_orders(tables, select_script(requests, ORDER), interval)
+    check_parcels(tables["parcels"], select_script(requests, SCAN), interval)
+    check_counters("delivery_holds", tables["delivery_holds"],
+                   *compute_hold_bounds(requests, interval))
+
+
 def check_dump(dump: Dump, requests: Records, parcel_count: int) -> TableArrays:
-    """Returns the dump's rows. `requests` is sorted by start time. Raises Violation."""
-    requests = requests[:np.count_nonzero(requests["start"] <= dump.interval[1])]
+    """Like check_tables, and returns the dump's rows."""
     try:
         tables = read_dump(dump.directory)
-        check_keys(tables, parcel_count)
-        check_orders(tables, select_script(requests, ORDER), dump.interval)
-        check_parcels(tables["parcels"], select_script(requests, SCAN), dump.interval)
-        check_counters("delivery_holds", tables["delivery_holds"],
-                       *compute_hold_bounds(requests, dump.interval))
+        check_tables(tables, requests, parcel_count, dump.interval)
     except Violation as error:
         raise Violation(f"{dump.directory.name}: {error}") from None
     return tables

@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from harness.checker import Violation, arrays
+from harness.checker import Violation, arrays, table_ranges
 from harness.checker.deliveries import DELIVERY, TRANSACTION_ENDS
 from harness.checker.history import replay_runs
 from harness.checker.parsers import parse_pgoutput
@@ -16,6 +16,7 @@ from harness.checker.streams import check_order, check_streams
 from harness.checker.tables import AFTER_ALL_REQUESTS, Dump, check_dump, check_replicas, dump_tables
 from harness.experiment import Experiment
 from harness.postgres import start_postgres
+from harness.server import Server
 from harness.workload import RELEASE
 
 FIRST_TABLES = ["orders", "parcels", "delivery_holds"]
@@ -134,6 +135,29 @@ def test_rejects_lost_or_altered_row(recording, tmp_path, table, column_index, i
         check_dump(dump, recording.requests, PARCEL_COUNT)
     with pytest.raises(Violation, match=f"{table} on node1 differs"):
         check_replicas(dump, [recording.server])
+
+
+def test_key_ranges_have_the_rows_of_the_dump(recording, monkeypatch):
+    monkeypatch.setattr(table_ranges, "RANGE_KEY_COUNT", 20_000)
+    tables = table_ranges.read_equal_tables([recording.server, recording.server])
+    assert {table: rows.tolist() for table, rows in tables.items()} == {
+        table: rows.tolist() for table, rows in recording.tables.items()}
+
+
+@pytest.mark.parametrize("statement", [
+    "DELETE FROM other.inventory WHERE sku = 50000",
+    "UPDATE other.inventory SET reserved = reserved + 1 WHERE sku = 100000",
+    "INSERT INTO other.inventory VALUES (-1, '', 0, 0)",
+    "INSERT INTO other.inventory VALUES (900000, '', 0, 0)"])
+def test_key_ranges_reject_a_different_replica(recording, monkeypatch, statement):
+    monkeypatch.setattr(table_ranges, "RANGE_KEY_COUNT", 50_000)
+    server = recording.server
+    server.execute("DROP SCHEMA IF EXISTS other CASCADE; CREATE SCHEMA other; "
+                   "CREATE TABLE other.inventory AS TABLE inventory; "
+                   f"ALTER TABLE other.inventory REPLICA IDENTITY FULL; {statement}")
+    replica = Server("replica", f"{server.dsn} options=-csearch_path=other,public")
+    with pytest.raises(Violation, match="inventory on replica differs"):
+        table_ranges.read_equal_tables([server, replica])
 
 
 def test_rejects_snapshot_with_later_transactions(recording):

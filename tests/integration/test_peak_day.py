@@ -70,7 +70,7 @@ def recording(request, start_shared_cluster, tmp_path_factory):
             "(SELECT FROM order_lines GROUP BY order_id HAVING count(DISTINCT sku) = 2)"))
         attempts = np.concatenate([load.finish_attempts() for load in loads])
     end_stream(node, stream, "end")
-    with start_consumer(cluster, node, "baskets", "end",
+    with start_consumer(cluster, node, "baskets", "--marker=end",
                         f"--output-file={stream.paths[0]}") as process:
         wait_for_consumer(process)
     requests = convert_attempts(attempts)
