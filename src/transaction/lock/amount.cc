@@ -14,12 +14,6 @@ Amount::Amount(types::Value value) {
   }
 }
 
-Amount Amount::from_integer(__int128 number) {
-  Amount amount;
-  amount.integer_ = number;
-  return amount;
-}
-
 std::optional<Amount> Amount::from_value(const types::Value& value) {
   constexpr size_t kMaxTextSize = 100;
   const bool is_valid = value.get_kind() == types::Value::Kind::kBytes
@@ -44,28 +38,20 @@ types::Value Amount::add_to_value(const types::Value& value, Oid type) const {
       sum.is_integer() ? sum.integer_ : types::convert_numeric_to_integer(sum.numeric_)));
 }
 
-Amount operator+(const Amount& left, const Amount& right) {
-  if (__int128 sum = 0; left.is_integer() && right.is_integer() &&
-                        !__builtin_add_overflow(left.integer_, right.integer_, &sum)) {
-    return Amount::from_integer(sum);
-  }
+Amount Amount::add_numerics(const Amount& left, const Amount& right) {
   return Amount(types::add_numerics(left.to_numeric(), right.to_numeric()));
 }
 
-Amount operator-(const Amount& left, const Amount& right) { return left + right * -1; }
-
-Amount operator*(const Amount& left, const Amount& right) {
+Amount Amount::multiply_large(const Amount& left, const Amount& right) {
   if (__int128 product = 0; left.is_integer() && right.is_integer() &&
                             !__builtin_mul_overflow(left.integer_, right.integer_, &product)) {
-    return Amount::from_integer(product);
+    return from_integer(product);
   }
   return Amount(types::multiply_numerics(left.to_numeric(), right.to_numeric()));
 }
 
-std::strong_ordering operator<=>(const Amount& left, const Amount& right) {
-  return left.is_integer() && right.is_integer()
-             ? left.integer_ <=> right.integer_
-             : types::compare_numerics(left.to_numeric(), right.to_numeric()) <=> 0;
+std::strong_ordering Amount::compare_numerics(const Amount& left, const Amount& right) {
+  return types::compare_numerics(left.to_numeric(), right.to_numeric()) <=> 0;
 }
 
 }  // namespace walshift::transaction

@@ -22,18 +22,47 @@ class Amount {
   types::Value add_to_value(const types::Value& value, Oid type) const;
   types::Value to_numeric() const;
 
-  friend Amount operator+(const Amount& left, const Amount& right);
-  friend Amount operator-(const Amount& left, const Amount& right);
-  friend Amount operator*(const Amount& left, const Amount& right);
-  friend std::strong_ordering operator<=>(const Amount& left, const Amount& right);
+  friend Amount operator+(const Amount& left, const Amount& right) {
+    __int128 sum = 0;
+    return are_integers(left, right) && !__builtin_add_overflow(left.integer_, right.integer_, &sum)
+               ? from_integer(sum)
+               : add_numerics(left, right);
+  }
+  friend Amount operator-(const Amount& left, const Amount& right) {
+    __int128 difference = 0;
+    return are_integers(left, right) &&
+                   !__builtin_sub_overflow(left.integer_, right.integer_, &difference)
+               ? from_integer(difference)
+               : add_numerics(left, multiply_large(right, -1));
+  }
+  friend Amount operator*(const Amount& left, const Amount& right) {
+    return left.is_bigint() && right.is_bigint() ? from_integer(left.integer_ * right.integer_)
+                                                 : multiply_large(left, right);
+  }
+  friend std::strong_ordering operator<=>(const Amount& left, const Amount& right) {
+    return are_integers(left, right) ? left.integer_ <=> right.integer_
+                                     : compare_numerics(left, right);
+  }
   bool operator==(const Amount& other) const { return std::is_eq(*this <=> other); }
   void operator+=(const Amount& other) { *this = *this + other; }
   void operator-=(const Amount& other) { *this = *this - other; }
 
  private:
   explicit Amount(types::Value value);
-  static Amount from_integer(__int128 number);
+  static Amount from_integer(__int128 number) {
+    Amount amount;
+    amount.integer_ = number;
+    return amount;
+  }
 
+  [[gnu::cold]] static Amount add_numerics(const Amount& left, const Amount& right);
+  [[gnu::cold]] static Amount multiply_large(const Amount& left, const Amount& right);
+  [[gnu::cold]] static std::strong_ordering compare_numerics(const Amount& left,
+                                                             const Amount& right);
+
+  static bool are_integers(const Amount& left, const Amount& right) {
+    return left.is_integer() && right.is_integer();
+  }
   bool is_integer() const { return numeric_.is_null(); }
   bool is_bigint() const { return is_integer() && integer_ == static_cast<int64_t>(integer_); }
 

@@ -17,7 +17,7 @@ namespace walshift::transaction {
 
 class Escrow;
 class FastPathLocks;
-struct LockShard;
+class LockShard;
 
 // The value of a key after a commit that is in the WAL but may not be applied yet.
 struct PendingVersion {
@@ -125,7 +125,7 @@ class LockTable {
   static void prefetch_entry(const LockRequest& request);
 
  private:
-  LockShard& get_shard(std::string_view key);
+  LockShard& get_shard(uint64_t hash);
   std::optional<AcquireResult> try_acquire_lock(std::string_view key, LockRequest& request,
                                                 const AcquireOptions& options);
   bool wait_for_grant(LockRequest& request, const AcquireOptions& options);
