@@ -106,9 +106,26 @@ def test_copy_routes_to_a_partition_that_is_added_meanwhile(node):
 
 def test_check_that_implies_the_bounds_saves_the_validation(node):
     node.execute("ALTER TABLE loaded ADD CHECK (month >= 3 AND month < 4)")
-    with hold_injection_point(node, "partition_before_validation"):
+    with hold_injection_point(node, "partition_during_validation"):
         node.execute(f"SET statement_timeout = '20s'; {ATTACH_MARCH}")
     assert (3, "loaded") in list_locations(node)
+
+
+@pytest.mark.parametrize("write, state", [
+    ("INSERT INTO loaded VALUES (4, 3)", SUCCESS), ("INSERT INTO orders VALUES (4, 5)", SUCCESS),
+    ("INSERT INTO loaded VALUES (4, 4)", "23514"), ("UPDATE loaded SET month = 4", "23514"),
+    ("INSERT INTO orders VALUES (4, 3)", "23514"), ("UPDATE orders SET month = 3", "23514"),
+    ("BEGIN; INSERT INTO loaded VALUES (4, 4); ROLLBACK", SUCCESS)])
+def test_validation_blocks_no_writer_and_misses_no_row(node, write, state):
+    if "orders" in write:
+        node.execute("CREATE TABLE orders_rest PARTITION OF orders DEFAULT;"
+                     "INSERT INTO orders VALUES (9, 9); DELETE FROM loaded")
+    with ThreadPoolExecutor(1) as executor:
+        with hold_injection_point(node, "partition_during_validation") as wait_for_hits:
+            attachment = executor.submit(capture_sql_state, node, ATTACH_MARCH)
+            wait_for_hits()
+            node.execute(f"SET lock_timeout = '10s'; {write}")
+        assert attachment.result() == state
 
 
 def test_foreign_key_sees_a_partition_that_is_newer_than_its_statement(node):

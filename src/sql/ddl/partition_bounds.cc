@@ -3,15 +3,9 @@
 #include <algorithm>
 
 #include "catalog/partition_tree.h"
-#include "sql/binder/implication.h"
 #include "sql/binder/partition_display.h"
-#include "sql/ddl/partition_commands.h"
 #include "sql/ddl/routine_dependencies.h"
-#include "sql/executor/partition_routing.h"
 #include "sql/executor/standalone_evaluator.h"
-#include "sql/parser/parser.h"
-#include "sql/planner/conditions.h"
-#include "types/identifier.h"
 #include "types/text.h"
 
 namespace walshift::sql::ddl {
@@ -20,7 +14,6 @@ namespace {
 using catalog::BoundKind;
 using catalog::BoundValue;
 using catalog::PartitionBound;
-using catalog::PartitionNode;
 using catalog::PartitionStrategy;
 using catalog::Table;
 
@@ -123,95 +116,6 @@ void check_no_overlap(const PartitionBound& bound, const Table& parent,
   }
 }
 
-// A check also accepts NULL, so only those on a key column that cannot be NULL prove anything.
-bool is_proven_by_checks(const Table& table, const std::string& condition, Context& context) {
-  BindEnvironment environment = context.make_bind_environment();
-  environment.time_zone = context.get_session().get_format_options().time_zone;
-  const auto bind_text = [&](const std::string& text) {
-    return bind_table_expression(*parse_expression(text), table, types::kBool, "check constraints",
-                                 environment);
-  };
-  const StandaloneExpression predicate = bind_text(condition);
-  std::deque<StandaloneExpression> checks;
-  Expressions conditions;
-  for (const catalog::CheckConstraint& check : table.checks) {
-    if (check.is_validated) {
-      std::ranges::copy(
-          split_conjunction(checks.emplace_back(bind_text(check.expression)).expression),
-          std::back_inserter(conditions));
-    }
-  }
-  std::erase_if(conditions, [](const Expression* conjunct) {
-    return contains_node(*conjunct, [](const Expression& node) {
-      return node.kind == ExpressionKind::kConstant &&
-             (node.value.is_null() || node.value.get_kind() == types::Value::Kind::kArray);
-    });
-  });
-  for (const catalog::AttributeNumber number : predicate.columns) {
-    const catalog::Column& column = table.get_column(number);
-    const Expression& test =
-        checks.emplace_back(bind_text(types::quote_identifier(column.name) + " IS NOT NULL"))
-            .expression;
-    if (!column.is_not_null && std::ranges::none_of(conditions, [&](const Expression* conjunct) {
-          return are_expressions_equal(*conjunct, test);
-        })) {
-      return false;
-    }
-    conditions.push_back(&test);
-  }
-  return is_implied(predicate.expression, conditions);
-}
-
-// Returns the first leaf under `node` with a row outside the bounds of `node`, or nullptr. A table
-// whose checks imply `condition` is not read.
-const Table* find_violating_leaf(const catalog::PartitionTree& tree, const PartitionNode& node,
-                                 const std::optional<std::string>& condition, Context& context) {
-  transaction::Transaction& transaction = context.get_transaction();
-  transaction.begin_statement();  // Makes the rows that were committed during a lock wait visible.
-  for (const catalog::TablePtr& table : context.get_catalog().list_tree_tables(node.table->oid)) {
-    if (!table->has_rows() ||
-        (condition && !table->checks.empty() && is_proven_by_checks(*table, *condition, context))) {
-      continue;
-    }
-    runtime::pause_at_injection_point("partition_before_validation");
-    const catalog::ColumnMap& columns = tree.find_node(table->oid)->to_root;
-    const auto scan = transaction.get_reader().open_latest_scan(*table);
-    types::Row buffer;
-    for (transaction::TableRow row; scan->read_row(row);) {
-      if (!is_in_partition(node, columns.map_row(row.values, buffer), transaction)) {
-        return table.get();
-      }
-    }
-  }
-  return nullptr;
-}
-
-catalog::PartitionTreePtr share_enclosing_tree(const Table& table, Context& context) {
-  const catalog::Catalog& catalog = context.get_catalog();
-  return catalog.share_partition_tree(catalog.list_lineage(table).back()->oid);
-}
-
-bool has_only_column_keys(const Table& table, Context& context) {
-  const std::vector<const Table*> lineage = context.get_catalog().list_lineage(table);
-  return std::none_of(lineage.begin() + 1, lineage.end(), [](const Table* parent) {
-    return parent->partition_key->definition.has_expressions() ||
-           parent->partition_key->strategy == PartitionStrategy::kHash;
-  });
-}
-
-DisplayOptions make_condition_options(Context& context) {
-  return {context.make_bind_environment(), context.get_session().get_format_options()};
-}
-
-// A writer under REPEATABLE READ, whose snapshot has the wider bounds, then fails.
-void revise_bounds(Oid table_oid, Context& context) {
-  for (const catalog::TablePtr& old_table : context.get_catalog().list_tree_tables(table_oid)) {
-    Table table = *old_table;
-    ++table.partition_bound->revision;
-    context.put_object(std::move(table));
-  }
-}
-
 }  // namespace
 
 PartitionBound read_partition_bound(const Node& specification, const Table& parent,
@@ -243,42 +147,6 @@ PartitionBound read_partition_bound(const Node& specification, const Table& pare
   }
   check_no_overlap(bound, parent, partition_name, context.get_catalog());
   return bound;
-}
-
-void validate_partition_rows(Oid table_oid, Context& context) {
-  const Table& table = *context.get_catalog().find_table(table_oid);
-  const auto tree = share_enclosing_tree(table, context);
-  const auto condition = has_only_column_keys(table, context)
-                             ? format_partition_constraint(table, make_condition_options(context))
-                             : std::nullopt;
-  if (const Table* leaf =
-          find_violating_leaf(*tree, *tree->find_node(table_oid), condition, context)) {
-    throw Error(sql_state::kCheckViolation,
-                "partition constraint of relation \"{}\" is violated by some row", leaf->name);
-  }
-  revise_bounds(table_oid, context);
-}
-
-void narrow_default_partition(Oid table_oid, Context& context) {
-  const Table& table = *context.get_catalog().find_table(table_oid);
-  const Table* default_table =
-      context.get_catalog().find_default_partition(table.partition_bound->table_oid);
-  if (default_table == nullptr || default_table->oid == table_oid) {
-    return;
-  }
-  lock_partition_tree(default_table->oid, LockMode::kShareRowExclusive, context);
-  const auto tree = share_enclosing_tree(table, context);
-  const auto condition = has_only_column_keys(table, context)
-                             ? format_bound_exclusion(table, make_condition_options(context))
-                             : std::nullopt;
-  if (const Table* leaf =
-          find_violating_leaf(*tree, *tree->find_node(default_table->oid), condition, context)) {
-    throw Error(sql_state::kCheckViolation,
-                "updated partition constraint for default partition \"{}\" would be violated by "
-                "some row",
-                leaf->name);
-  }
-  revise_bounds(default_table->oid, context);
 }
 
 }  // namespace walshift::sql::ddl

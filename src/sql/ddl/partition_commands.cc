@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "catalog/partition_tree.h"
+#include "sql/ddl/bounds_validator.h"
 #include "sql/ddl/concurrent_index.h"
 #include "sql/ddl/partition_bounds.h"
 #include "sql/ddl/table_editor.h"
@@ -101,19 +102,19 @@ void check_attachable(const Table& table, const Table& parent, const catalog::Ca
 
 // The rows are checked before any lock that would block the writers of other tables.
 void attach_partition(const Node& definition, const Table& parent, Context& context) {
-  const Oid table_oid = context.open_table(definition["name"], LockMode::kAccessExclusive).oid;
-  lock_partition_tree(table_oid, LockMode::kAccessExclusive, context);
+  const Oid table_oid = context.open_table(definition["name"], LockMode::kShareUpdateExclusive).oid;
+  lock_partition_tree(table_oid, LockMode::kShareUpdateExclusive, context);
   Table table = *context.get_catalog().find_table(table_oid);
   context.check_table_not_in_use(table, "ALTER TABLE");
   check_attachable(table, parent, context.get_catalog());
   table.partition_bound = read_partition_bound(definition["bound"], parent, table.name, context);
-  context.put_object(table);
-  validate_partition_rows(table_oid, context);
+  BoundsValidator validator(table, context);
 
-  TableEditor editor(context, *context.get_catalog().find_table(table_oid));
+  lock_partition_tree(table_oid, LockMode::kAccessExclusive, context);
+  TableEditor editor(context, std::move(table));
   editor.inherit_definition(parent, /*old_parent=*/nullptr);
   editor.apply_edits({LockMode::kAccessExclusive});
-  narrow_default_partition(table_oid, context);
+  validator.finish_validation();
 }
 
 // A writer that references a row of `table` holds its lock, so no other table needs one.
@@ -323,7 +324,7 @@ void create_partition(Table table, const Node& statement, Context& context) {
   }
   table.partition_bound = read_partition_bound(statement["partbound"], parent, table.name, context);
 
-  const Oid table_oid = table.oid;
+  BoundsValidator validator(table, context);
   TableEditor editor(context, std::move(table));
   std::vector<std::pair<const Node*, std::string>> constraints;
   std::set<std::string> column_names;
@@ -352,7 +353,7 @@ void create_partition(Table table, const Node& statement, Context& context) {
   add_constraints(false);
   editor.set_partition_key(statement);
   editor.apply_edits();
-  narrow_default_partition(table_oid, context);
+  validator.finish_validation();
 }
 
 bool is_partition_command(const Node& command) { return command["def"].has_type("PartitionCmd"); }

@@ -4,6 +4,7 @@
 
 #include "common/activity_counters.h"
 #include "runtime/task.h"
+#include "sql/executor/bounds_watch.h"
 #include "sql/executor/bulk_insert.h"
 #include "sql/executor/enclosing_write.h"
 #include "sql/executor/evaluator.h"
@@ -452,6 +453,9 @@ void TableWriter::check_constraints() {
   }
   if (target_.enclosing_tree != nullptr && !partitions_) {
     check_bounds();
+  }
+  if (BoundsWatch::is_any_active()) [[unlikely]] {
+    BoundsWatch::report_row(get_row_table(), get_stored_values(), transaction_);
   }
 }
 
