@@ -47,6 +47,11 @@ WORKLOADS = {
                       "extended", session_count=256, read_only_scripts=("read_topic",)),
     "hotel": Workload(SQL_DIRECTORY / "hotel", {"book": 30, "search": 40, "show_guest": 30},
                       "extended", session_count=256, read_only_scripts=("search", "show_guest")),
+    # A release that finds no hold writes nothing, so its streams cannot be checked.
+    "outbox": Workload(
+        SQL_DIRECTORY / "outbox",
+        {"place_order": 30, "scan_parcel": 60, "hold_parcel": 5, "release_parcel": 5},
+        "prepared", session_count=800),
 }
 # Its reads write only sometimes, so bench.schemas could not check its streams.
 CHAT = Workload(SQL_DIRECTORY / "chat", {"send": 30, "read_channel": 45, "show_inbox": 25},

@@ -43,7 +43,8 @@ class CpuSample(NamedTuple):
 def parse_options() -> argparse.Namespace:
     parser = create_parser("bench.schemas", __doc__)
     add_comparison_options(parser)
-    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
+    parser.add_argument("--workloads", nargs="+", choices=WORKLOADS,
+                        default=[name for name in WORKLOADS if name != "outbox"])
     add_count_option(parser, "--sessions", None, "replaces each workload's session count")
     add_count_option(parser, "--pooled-sessions", 64, "PostgreSQL's second session count")
     add_traffic_options(parser)
@@ -56,7 +57,7 @@ def add_traffic_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--client-directory", type=Path, metavar="DIRECTORY",
                         help="for logs and streams, which can slow the servers' disk")
     add_count_option(parser, "--scale", 10, "a unit is 50,000 accounts, 4 warehouses, "
-                     "10,000 members or guests, or 2,000 channels")
+                     "10,000 members or guests, 2,000 channels or 100,000 parcels")
     add_count_option(parser, "--seconds", 15, "measured duration of each run")
     add_count_option(parser, "--warmup-seconds", 2, "time before the measurement", minimum=0)
 

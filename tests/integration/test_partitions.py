@@ -6,7 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.gateway import start_gateway
 from harness.system import wait_until
+from tests.integration.archive_support import create_backup, restore_cluster
 from tests.integration.slot_support import SUCCESS, capture_sql_state, hold_injection_point
 
 REPEATABLE_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
@@ -238,3 +240,42 @@ def test_only_the_named_table_needs_privileges(node):
                 ("ALTER TABLE orders DETACH PARTITION orders_1", "42501")]:
             assert capture_sql_state(connection, statement) == state, statement
     node.execute("DROP TABLE orders; DROP ROLE partition_clerk")
+
+
+def test_cached_plan_outlives_the_planning_of_a_partial_index(node):
+    node.execute("CREATE INDEX ON orders_2 (id) WHERE total > 5; ANALYZE orders")
+    with node.connect() as connection:
+        for total in [0, 7, -1] * 3:
+            assert len(connection.execute(
+                "SELECT * FROM orders WHERE total > %s AND id > 0", [total], prepare=True
+            ).fetchall()) == 2 * (total < 0)
+
+
+def test_partitions_survive_a_failover_and_a_backup(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    with start_gateway(cluster) as gateway, gateway.connect() as session:
+        def insert_order(order_id):
+            session.execute("INSERT INTO orders VALUES (%s, %s)", [order_id, order_id % 4],
+                            prepare=True)
+
+        session.execute("""
+            CREATE TABLE orders (id int, month int, PRIMARY KEY (id, month))
+                PARTITION BY RANGE (month);
+            CREATE TABLE orders_1 PARTITION OF orders FOR VALUES FROM (1) TO (2);
+            CREATE TABLE orders_rest PARTITION OF orders DEFAULT""")
+        insert_order(1)
+        session.execute("CHECKPOINT")
+        session.execute(ADD_MARCH)
+        insert_order(2)
+        old_primary = cluster.get_primary()
+        old_primary.kill()
+        cluster.get_primary()
+        insert_order(3)
+        session.execute("UPDATE orders SET month = 1 WHERE id = 2")
+    expected = [(1, "orders_1"), (2, "orders_1"), (3, "orders_3")]
+    old_primary.start()
+    cluster.wait_for_replay()
+    assert list_locations(old_primary) == expected
+    with restore_cluster(cluster.binary, create_backup(old_primary, tmp_path / "backup")) as copy:
+        copy.get_primary().execute("INSERT INTO orders VALUES (4, 0)")
+        assert list_locations(copy.get_primary()) == [*expected, (4, "orders_rest")]

@@ -87,6 +87,9 @@ void check_attachable(const Table& table, const Table& parent, const catalog::Ca
                   column.name, parent.name);
     }
   }
+}
+
+void check_has_definition(const Table& table, const Table& parent) {
   for (const catalog::Column& column : parent.columns) {
     if (!column.is_dropped) {
       check_same_column(table, column);
@@ -108,6 +111,7 @@ void attach_partition(const Node& definition, const Table& parent, Context& cont
   context.check_table_not_in_use(table, "ALTER TABLE");
   check_attachable(table, parent, context.get_catalog());
   table.partition_bound = read_partition_bound(definition["bound"], parent, table.name, context);
+  check_has_definition(table, parent);
   BoundsValidator validator(table, context);
 
   lock_partition_tree(table_oid, LockMode::kAccessExclusive, context);

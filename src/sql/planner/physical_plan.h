@@ -21,6 +21,7 @@ struct PhysicalPlan {
   std::map<std::pair<const void*, const void*>, std::optional<Expression>> derived_conditions;
   std::list<AggregateCall> derived_aggregates;
   std::map<const CommonTable*, FromItem> target_items;  // Of the writes in WITH.
+  std::map<const FromItem*, FromItem> shape_items;      // See Planner::get_shape_item.
 };
 
 // `target` is the table of an UPDATE or DELETE, or else null. Without `inputs`, the plan rests on

@@ -51,6 +51,15 @@ class Planner {
     return entry->second ? &*entry->second : nullptr;
   }
 
+  // Returns a copy of the partitioned `item` with the table `shape`, until the next call. Its index
+  // expressions live as long as the plan, whose assumptions can refer to them.
+  const FromItem& get_shape_item(const FromItem& item,
+                                 std::shared_ptr<const catalog::Table> shape) {
+    FromItem& copy = plan_.shape_items.try_emplace(&item, item).first->second;
+    copy.table = std::move(shape);
+    return copy;
+  }
+
   // The result lives as long as the plan.
   const AggregateCall& add_aggregate(AggregateCall call) {
     return plan_.derived_aggregates.emplace_back(std::move(call));

@@ -76,10 +76,8 @@ class ScanPlanner {
     PlannedPruning pruning = plan_pruning(item_, conjuncts_, estimator_);
     PartitionScan scan{&item_, std::move(pruning.pruning)};
     std::optional<AccessChoice> combined;
-    FromItem shape_item = item_;
     for (const catalog::TablePtr& shape : tree.get_shapes()) {
-      shape_item.table = shape;
-      AccessChoice choice = choose_access(shape_item).first;
+      AccessChoice choice = choose_access(planner_.get_shape_item(item_, shape)).first;
       if (choice.paths.empty()) {
         return {};
       }
