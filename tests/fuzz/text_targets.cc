@@ -5,7 +5,7 @@
 #include "server/copy/format.h"
 #include "server/logical/command_parser.h"
 #include "slot/shard.h"
-#include "sql/engine/literal_extraction.h"
+#include "sql/engine/shape_cache.h"
 #include "sql/parser/parser.h"
 #include "sql/plpgsql/parser.h"
 #include "tests/fuzz/target.h"
@@ -111,6 +111,11 @@ void parse_sql_text(std::string_view input) {
     return capture_sql_state([&] { sql::parse_sql(text); }) == sql_state::kSuccessfulCompletion;
   };
   const auto statement_template = sql::extract_literals(input);
+  static sql::ShapeCache earlier_inputs;
+  const auto cached = earlier_inputs.make_template(input);
+  WALSHIFT_CHECK(cached.has_value() == statement_template.has_value());
+  WALSHIFT_CHECK(!cached || (cached->text == statement_template->text &&
+                             cached->literals == statement_template->literals));
   check_utf8(input);
   WALSHIFT_CHECK(is_valid(input) || !statement_template || !is_valid(statement_template->text));
 }

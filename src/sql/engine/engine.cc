@@ -11,6 +11,7 @@
 #include "sql/engine/plan_cache.h"
 #include "sql/engine/row_extraction.h"
 #include "sql/engine/saved_plan.h"
+#include "sql/engine/shape_cache.h"
 #include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
 #include "sql/parser/query_normalization.h"
@@ -48,9 +49,11 @@ bool is_cached_by_default(const Plan& plan) {
          plan.get_memory_size() <= PlanCache::get_capacity() / 4;
 }
 
-std::optional<StatementTemplate> make_template(std::string_view text) {
+// Not inlined, because a coroutine can change threads.
+[[gnu::noinline]] std::optional<StatementTemplate> make_template(std::string_view text) {
+  thread_local const auto shapes = std::make_unique<ShapeCache>();
   std::optional<StatementTemplate> result =
-      text.size() <= kMaxTemplateSourceSize ? extract_literals(text) : std::nullopt;
+      text.size() <= kMaxTemplateSourceSize ? shapes->make_template(text) : std::nullopt;
   if (result && result->text.size() > kMaxCachedTextSize) {
     result.reset();
   }

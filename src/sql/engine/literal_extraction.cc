@@ -13,20 +13,6 @@ namespace {
 
 constexpr std::string_view kWhitespace = " \t\r\n";
 
-// Returns nullopt if a preceding minus sign could change the type.
-std::optional<Oid> find_integer_type(std::string_view digits) {
-  constexpr size_t kMaxSmallDigitCount = 9;
-  if (digits.size() <= kMaxSmallDigitCount) {
-    return types::kInt4;
-  }
-  int64_t value = 0;
-  if (std::from_chars(digits.begin(), digits.end(), value).ec != std::errc() ||
-      value == -int64_t{INT32_MIN}) {
-    return std::nullopt;
-  }
-  return value <= INT32_MAX ? types::kInt4 : types::kInt8;
-}
-
 bool starts_plannable_statement(const Token& token) {
   return token.is_any_keyword({"select", "insert", "update", "delete", "with"});
 }
@@ -193,6 +179,7 @@ class LiteralExtractor {
       result_.text.reserve(uncopied_text_.size() + 4 * kTypicalLiteralCount);
       result_.literals.reserve(kTypicalLiteralCount);
       result_.literal_types.reserve(kTypicalLiteralCount);
+      result_.parameter_offsets.reserve(kTypicalLiteralCount);
     }
     result_.literals.emplace_back(std::forward<Text>(value));
     result_.literal_types.push_back(type);
@@ -200,6 +187,7 @@ class LiteralExtractor {
     char* name_end = std::to_chars(&name[2], &name.back(), result_.literals.size()).ptr;
     *name_end++ = ' ';
     result_.text.append(uncopied_text_.data(), source.data() - uncopied_text_.data());
+    result_.parameter_offsets.push_back(result_.text.size());
     result_.text.append(name.data(), name_end - name.data());
     uncopied_text_ = {source.end(), uncopied_text_.end()};
   }
@@ -218,6 +206,19 @@ class LiteralExtractor {
 };
 
 }  // namespace
+
+std::optional<Oid> find_integer_type(std::string_view digits) {
+  constexpr size_t kMaxSmallDigitCount = 9;
+  if (digits.size() <= kMaxSmallDigitCount) {
+    return types::kInt4;
+  }
+  int64_t value = 0;
+  if (std::from_chars(digits.begin(), digits.end(), value).ec != std::errc() ||
+      value == -int64_t{INT32_MIN}) {
+    return std::nullopt;
+  }
+  return value <= INT32_MAX ? types::kInt4 : types::kInt8;
+}
 
 std::optional<StatementTemplate> extract_literals(std::string_view text) {
   LiteralExtractor extractor(text, ExtractionScope::kAll);

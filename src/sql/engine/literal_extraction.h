@@ -9,12 +9,16 @@
 
 namespace walshift::sql {
 
-// A statement with $1, $2, ... in place of its literals. Both vectors have an element for each.
+// A statement with $1, $2, ... in place of its literals. The vectors have an element for each.
 struct StatementTemplate {
   std::string text;
-  std::vector<std::string> literals;  // In the text format of their type.
-  std::vector<Oid> literal_types;     // 0 for a string, whose type depends on its context.
+  std::vector<std::string> literals;      // In the text format of their type.
+  std::vector<Oid> literal_types;         // 0 for a string, whose type depends on its context.
+  std::vector<size_t> parameter_offsets;  // In `text`, where " $n " begins.
 };
+
+// Returns the type of an integer literal, or nullopt if a preceding minus sign could change it.
+std::optional<Oid> find_integer_type(std::string_view digits);
 
 // Replaces the literals that mean the same as a parameter would. Returns nullopt unless `text` is
 // one SELECT, INSERT, UPDATE or DELETE with such a literal. In the rare places where the grammar
