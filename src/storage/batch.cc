@@ -84,7 +84,7 @@ class MutationSorter {
 
 std::string_view copy_to_arena(std::pmr::memory_resource& arena, std::string_view bytes) {
   auto* copy = static_cast<char*>(arena.allocate(bytes.size(), 1));
-  std::ranges::copy(bytes, copy);
+  bytes.copy(copy, bytes.size());
   return {copy, bytes.size()};
 }
 

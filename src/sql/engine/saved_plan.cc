@@ -8,13 +8,19 @@ namespace {
 
 // Covers what check_same_columns compares.
 uint64_t compute_columns_checksum(const Plan& plan) {
-  std::string bytes;
-  ByteWriter writer(bytes);
-  for (const ResultColumn& column : plan.get_result_columns()) {
-    writer.write_string(column.name);
-    writer.write_fixed(column.type.oid);
-    writer.write_fixed(column.type.typmod);
+  const std::vector<ResultColumn>& columns = plan.get_result_columns();
+  size_t max_size = 0;
+  for (const ResultColumn& column : columns) {
+    max_size += kMaxVarintSize + column.name.size() + sizeof(column.type);
   }
+  std::string bytes;
+  append_bounded(bytes, max_size, [&](BufferWriter& writer) {
+    for (const ResultColumn& column : columns) {
+      writer.write_string(column.name);
+      writer.write_fixed(column.type.oid);
+      writer.write_fixed(column.type.typmod);
+    }
+  });
   return compute_checksum(bytes);
 }
 
@@ -92,14 +98,19 @@ std::string SavedPlan::describe_plan(const Plan& plan) {
 std::string SavedPlan::describe_source(const Plan& plan, std::string_view text,
                                        std::span<const types::Type> parameter_types,
                                        const LiteralSettings& literal_settings) {
+  const uint64_t checksum = compute_columns_checksum(plan);
+  const std::string settings = encode_literal_settings(literal_settings);
+  const size_t max_size =
+      settings.size() + text.size() + (3 + parameter_types.size()) * kMaxVarintSize;
   std::string bytes;
-  ByteWriter writer(bytes);
-  writer.write_fixed(compute_columns_checksum(plan));
-  writer.write_string(encode_literal_settings(literal_settings));
-  writer.write_string(text);
-  for (const types::Type& type : parameter_types) {
-    writer.write_varint(type.oid);
-  }
+  append_bounded(bytes, max_size, [&](BufferWriter& writer) {
+    writer.write_fixed(checksum);
+    writer.write_string(settings);
+    writer.write_string(text);
+    for (const types::Type& type : parameter_types) {
+      writer.write_varint(type.oid);
+    }
+  });
   return bytes;
 }
 

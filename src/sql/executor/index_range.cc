@@ -154,7 +154,13 @@ std::optional<storage::KeyRange> evaluate_range(const catalog::Table& table,
     values.equal_values[0] =
         choose_token(*index, range.equalities[0], values.equal_values[0], execution);
   }
-  storage::KeyRange keys = transaction::make_key_range(table, values);
+  std::optional<storage::KeyRange> keys;
+  const auto apply_bounds = [&] {
+    storage::KeyRange bounded = transaction::make_key_range(table, values);
+    keys = keys ? storage::KeyRange{std::max(keys->begin, bounded.begin),
+                                    std::min(keys->end, bounded.end)}
+                : std::move(bounded);
+  };
   for (const KeyCondition& bound : range.bounds) {
     const Value value = bound.value ? evaluate_expression(*bound.value, execution) : Value();
     if (bound.value != nullptr && value.is_null()) {
@@ -162,12 +168,19 @@ std::optional<storage::KeyRange> evaluate_range(const catalog::Table& table,
     }
     ValueRange limits =
         make_value_range(bound, value, execution.get_session().get_format_options());
-    values.lower_bound = std::move(limits.lower_bound);
-    values.upper_bound = std::move(limits.upper_bound);
-    const storage::KeyRange bounded_keys = transaction::make_key_range(table, values);
-    keys = {std::max(keys.begin, bounded_keys.begin), std::min(keys.end, bounded_keys.end)};
+    // Most ranges have at most one bound on each side, and are encoded once.
+    if ((limits.lower_bound && values.lower_bound) || (limits.upper_bound && values.upper_bound)) {
+      apply_bounds();
+    }
+    if (limits.lower_bound) {
+      values.lower_bound = std::move(limits.lower_bound);
+    }
+    if (limits.upper_bound) {
+      values.upper_bound = std::move(limits.upper_bound);
+    }
   }
-  return keys.begin < keys.end ? std::optional(std::move(keys)) : std::nullopt;
+  apply_bounds();
+  return keys->begin < keys->end ? std::move(keys) : std::nullopt;
 }
 
 RowStream open_range_stream(const catalog::Table& table, const catalog::Index* index,
