@@ -15,4 +15,7 @@ entries that differ.
 | Find the rarest token at execution, by reading up to 1,000 entries of up to 16 | Statistics | Parameters and skew need no new plan |
 | One more entry in every row | Fall back to a table scan | A plan is chosen before it is known that a parameter is `{}` |
 
-Trigrams, several columns, `&&`, `?|` and `?&` are not built.
+A trigram is any three bytes, with ASCII letters in lower case, and not PostgreSQL's three characters of a padded word.
+That serves `LIKE`, and does not depend on the version of Unicode, but could not serve `similarity`.
+
+Several columns, `&&`, `?|` and `?&` are not built.

@@ -9,3 +9,4 @@
 | `inet` | Size, network, prefix length and address, which sort as bytes in PostgreSQL's order | A comparison function, which keys cannot use |
 | `bit` | Its text | Packing: applications use it for casts of hashes and a few flags |
 | `xmax` | A variable that exists only if `RETURNING` names it | |
+| Domains | A column has the base type, and hidden copies of the checks and the default, so rewrites, reservations and partitions need no case for them. `ALTER DOMAIN` is refused. | A type OID of its own, which every cast, operator and codec would have to resolve |

@@ -84,6 +84,7 @@ void Catalog::apply_change(const Change& change) {
   update_shared_map(enums_, change);
   update_routines(change);
   update_shared_map(composite_types_, change);
+  update_shared_map(domains_, change);
   update_shared_map(roles_, change);
   update_shared_map(schemas_, change);
   update_shared_map(publications_, change);
@@ -237,6 +238,10 @@ Relation Catalog::resolve_relation(std::string_view schema_name, std::string_vie
   if (!schema_name.empty()) {
     return find_in_schema(schema_name);
   }
+  if (const Relation relation = find_relation(kTemporarySchemaOid, name);
+      relation && std::ranges::count(search_path, kTemporarySchemaName) == 0) {
+    return relation;
+  }
   for (const std::string& candidate : search_path) {
     if (const Relation relation = find_in_schema(candidate)) {
       return relation;
@@ -298,6 +303,7 @@ void Catalog::encode_objects(FormatVersion format_version, ByteWriter& writer) c
   append_objects(get_roles());
   append_objects(get_enums());
   append_objects(get_composite_types());
+  append_objects(get_domains());
   append_objects(list_routines());
   append_objects(list_accesses());
   append_objects(list_comments());

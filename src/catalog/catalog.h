@@ -83,6 +83,8 @@ class Catalog final : public types::EnumResolver {
   const Enum* find_enum(Oid schema_oid, std::string_view name) const;
   const CompositeType* find_composite_type(Oid oid) const;
   const CompositeType* find_composite_type(Oid schema_oid, std::string_view name) const;
+  const Domain* find_domain(Oid oid) const;
+  const Domain* find_domain(Oid schema_oid, std::string_view name) const;
   const Routine* find_routine(Oid oid) const { return share_routine(oid).get(); }
   Relation find_relation(Oid oid) const;
   Relation find_relation(Oid schema_oid, std::string_view name) const;
@@ -91,8 +93,8 @@ class Catalog final : public types::EnumResolver {
   Relation resolve_relation(std::string_view schema_name, std::string_view name,
                             std::span<const std::string> search_path) const;
 
-  // Like resolve_relation, for an enum, a row type or an array type `_name`. Returns kInvalidOid if
-  // there is no match.
+  // Like resolve_relation, for an enum, a domain, a row type or an array type `_name`. Returns
+  // kInvalidOid if there is no match.
   Oid resolve_user_type(std::string_view schema_name, std::string_view name,
                         std::span<const std::string> search_path) const;
 
@@ -159,6 +161,7 @@ class Catalog final : public types::EnumResolver {
   }
   const std::map<Oid, EnumPtr>& get_enums() const { return *enums_; }
   const std::map<Oid, CompositeTypePtr>& get_composite_types() const { return *composite_types_; }
+  const std::map<Oid, DomainPtr>& get_domains() const { return *domains_; }
   std::vector<std::pair<Oid, RoutinePtr>> list_routines() const { return routines_.list_entries(); }
   std::vector<std::pair<Oid, ObjectCommentsPtr>> list_comments() const {
     return comments_.list_entries();
@@ -177,6 +180,7 @@ class Catalog final : public types::EnumResolver {
   using Schemas = std::map<Oid, SchemaPtr>;
   using Enums = std::map<Oid, EnumPtr>;
   using CompositeTypes = std::map<Oid, CompositeTypePtr>;
+  using Domains = std::map<Oid, DomainPtr>;
   using Roles = std::map<Oid, RolePtr>;
   using Publications = std::map<Oid, PublicationPtr>;
 
@@ -197,6 +201,7 @@ class Catalog final : public types::EnumResolver {
   std::shared_ptr<const Enums> enums_ = std::make_shared<Enums>();
   PersistentMap<Oid, ObjectCommentsPtr> comments_;
   std::shared_ptr<const CompositeTypes> composite_types_ = std::make_shared<CompositeTypes>();
+  std::shared_ptr<const Domains> domains_ = std::make_shared<Domains>();
   PersistentMap<Oid, RoutinePtr> routines_;
   PersistentMap<std::pair<Oid, std::string>, std::vector<RoutinePtr>> overloads_by_name_;
   PersistentMap<Oid, TablePtr> tables_;

@@ -18,7 +18,7 @@ static bool is_defined(Identity identity, FormatVersion) {
 }
 
 static bool is_defined(IndexMethod method, FormatVersion) {
-  return method <= IndexMethod::kGinPaths;
+  return method <= IndexMethod::kGinTrigrams;
 }
 static bool is_defined(BuildState state, FormatVersion) { return state <= BuildState::kMerging; }
 
@@ -70,7 +70,8 @@ static auto get_fields(Column& object) {
   return std::tie(object.name, object.number, object.type.oid, object.type.typmod,
                   object.is_not_null, object.is_dropped, object.identity, object.default_expression,
                   codec::kSinceVersion2, object.collation, codec::kSinceVersion4,
-                  object.is_reservable, object.generation_expression, object.generation_columns);
+                  object.is_reservable, object.generation_expression, object.generation_columns,
+                  object.domain_oid);
 }
 
 static auto get_fields(Index& object) {
@@ -105,7 +106,7 @@ static auto get_fields(ObjectComments& object) { return std::tie(object.oid, obj
 static auto get_fields(CheckConstraint& object) {
   return std::tie(object.oid, object.name, object.expression, object.columns, object.is_validated,
                   codec::kSinceVersion2, object.replaced_oid, codec::kSinceVersion4,
-                  object.inherited_oid);
+                  object.inherited_oid, object.is_of_domain);
 }
 
 static auto get_fields(ForeignKey& object) {
@@ -141,6 +142,10 @@ static auto get_fields(BoundValue& object) { return std::tie(object.kind, object
 static auto get_fields(PartitionBound& object) {
   return std::tie(object.table_oid, object.values, object.upper_values, object.modulus,
                   object.remainder, object.revision);
+}
+
+static auto get_fields(Domain& object) {
+  return std::tie(object.oid, object.schema_oid, object.name, object.value, object.checks);
 }
 
 static auto get_fields(Table& object) {

@@ -23,6 +23,7 @@ using RolePtr = std::shared_ptr<const Role>;
 using ObjectAccessPtr = std::shared_ptr<const ObjectAccess>;
 using RoutinePtr = std::shared_ptr<const Routine>;
 using CompositeTypePtr = std::shared_ptr<const CompositeType>;
+using DomainPtr = std::shared_ptr<const Domain>;
 
 // Creates or replaces the object `oid`, or drops it if `object` is std::monostate. An
 // ObjectAccessPtr replaces only the owner and the grants of the object, and an ObjectCommentsPtr
@@ -30,7 +31,7 @@ using CompositeTypePtr = std::shared_ptr<const CompositeType>;
 struct Change {
   Oid oid = kInvalidOid;
   std::variant<std::monostate, SchemaPtr, TablePtr, SequencePtr, PublicationPtr, RolePtr,
-               ObjectAccessPtr, EnumPtr, ObjectCommentsPtr, RoutinePtr, CompositeTypePtr>
+               ObjectAccessPtr, EnumPtr, ObjectCommentsPtr, RoutinePtr, CompositeTypePtr, DomainPtr>
       object;
 };
 

@@ -113,7 +113,8 @@ bool Table::has_constraint(std::string_view constraint_name) const {
   const Trigger* trigger = find_trigger(constraint_name);
   return (index != nullptr && index->constraint_oid != kInvalidOid) ||
          (trigger != nullptr && trigger->constraint_oid != kInvalidOid) ||
-         std::ranges::find(checks, constraint_name, &CheckConstraint::name) != checks.end() ||
+         std::ranges::find(checks, constraint_name, &CheckConstraint::get_own_name) !=
+             checks.end() ||
          std::ranges::find(foreign_keys, constraint_name, &ForeignKey::name) != foreign_keys.end();
 }
 

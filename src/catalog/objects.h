@@ -28,6 +28,9 @@ using StorageId = uint32_t;
 inline constexpr Oid kSystemSchemaOid = 11;  // pg_catalog
 inline constexpr Oid kPublicSchemaOid = 2200;
 inline constexpr Oid kInformationSchemaOid = 13000;
+// Only the catalog of a session with temporary tables has this schema.
+inline constexpr Oid kTemporarySchemaOid = 12999;
+inline constexpr std::string_view kTemporarySchemaName = "pg_temp";
 inline constexpr Oid kFirstUserOid = 16384;
 
 // Makes a group of built-in functions available (sql/functions/extensions.h).
@@ -67,6 +70,8 @@ struct Column {
   bool is_reservable = false;
   std::string generation_expression;                // Of GENERATED ALWAYS AS (...) STORED.
   std::vector<AttributeNumber> generation_columns;  // Those that `generation_expression` reads.
+  // If set, `type` is this domain's base type, and the table has copies of its constraints.
+  Oid domain_oid = kInvalidOid;
 
   bool is_generated() const { return !generation_expression.empty(); }
 };
@@ -86,9 +91,10 @@ enum class BuildState : uint8_t {
 
 enum class IndexMethod : uint8_t {
   kBtree,
-  kHash,      // It is stored like kBtree.
-  kGin,       // A row has an entry for each token of its key (types/index_tokens.h).
-  kGinPaths,  // Likewise, with jsonb_path_ops.
+  kHash,         // It is stored like kBtree.
+  kGin,          // A row has an entry for each token of its key (types/index_tokens.h).
+  kGinPaths,     // Likewise, with jsonb_path_ops.
+  kGinTrigrams,  // Likewise, with gin_trgm_ops.
 };
 
 struct Index {
@@ -144,6 +150,10 @@ struct CheckConstraint {
   bool is_validated = true;         // False if it is NOT VALID, so that older rows can violate it.
   Oid replaced_oid = kInvalidOid;   // As in Index.
   Oid inherited_oid = kInvalidOid;  // As in Index.
+  bool is_of_domain = false;        // A hidden copy for the only element of `columns`.
+
+  // Returns the name by which statements find the constraint, or an empty one.
+  std::string_view get_own_name() const { return is_of_domain ? std::string_view() : name; }
 };
 
 // The values of pg_constraint.confupdtype and confdeltype.
@@ -308,6 +318,7 @@ struct Table {
   }
   bool is_partitioned() const { return get_kind() == RelationKind::kPartitionedTable; }
   bool has_rows() const { return get_kind() == RelationKind::kTable; }
+  bool is_temporary() const { return schema_oid == kTemporarySchemaOid; }
   bool is_view() const { return get_kind() == RelationKind::kView; }
 
   // Replaces `values` with one value per element of `columns`. Dropped columns are NULL, and the
@@ -382,6 +393,21 @@ struct CompositeType {
   Oid schema_oid = kInvalidOid;
   std::string name;
   std::vector<Column> columns;  // Only their names, numbers and types are set.
+};
+
+// A name for a built-in type with constraints. Values have the base type. Only its owner changes.
+struct Domain {
+  static constexpr FormatVersion kFirstVersion = kFormatVersion4;
+
+  Oid oid = kInvalidOid;  // As for an enum.
+  Oid schema_oid = kInvalidOid;
+  std::string name;
+  Column value;  // The only column that `checks` read, with the type, default and NOT NULL.
+  std::vector<CheckConstraint> checks;
+
+  bool has_constraints() const { return value.is_not_null || !checks.empty(); }
+  // Returns a table with the column `value`, on which `checks` can be bound.
+  Table make_value_table() const { return {.name = name, .columns = {value}}; }
 };
 
 struct Comment {

@@ -19,6 +19,9 @@ std::optional<std::pair<Oid, std::string_view>> find_type_name(const Catalog& ca
   if (const Enum* definition = catalog.find_enum(type)) {
     return {{definition->schema_oid, definition->name}};
   }
+  if (const Domain* definition = catalog.find_domain(type)) {
+    return {{definition->schema_oid, definition->name}};
+  }
   if (const std::optional<RowType> definition = catalog.find_row_type(type)) {
     return {{definition->schema_oid, definition->name}};
   }
@@ -47,6 +50,9 @@ Oid find_scalar_type(const Catalog& catalog, Oid schema_oid, std::string_view na
   if (const Enum* definition = catalog.find_enum(schema_oid, name)) {
     return definition->oid;
   }
+  if (const Domain* definition = catalog.find_domain(schema_oid, name)) {
+    return definition->oid;
+  }
   if (const CompositeType* definition = catalog.find_composite_type(schema_oid, name)) {
     return types::get_row_type(definition->oid);
   }
@@ -72,6 +78,15 @@ const CompositeType* Catalog::find_composite_type(Oid oid) const {
 
 const CompositeType* Catalog::find_composite_type(Oid schema_oid, std::string_view name) const {
   return find_in_schema(*composite_types_, schema_oid, name);
+}
+
+const Domain* Catalog::find_domain(Oid oid) const {
+  const auto match = domains_->find(oid);
+  return match == domains_->end() ? nullptr : match->second.get();
+}
+
+const Domain* Catalog::find_domain(Oid schema_oid, std::string_view name) const {
+  return find_in_schema(*domains_, schema_oid, name);
 }
 
 std::optional<RowType> Catalog::find_row_type(Oid type) const {
@@ -113,13 +128,20 @@ types::RowFields Catalog::resolve_row_type(Oid type) const {
 
 Oid Catalog::resolve_user_type(std::string_view schema_name, std::string_view name,
                                std::span<const std::string> search_path) const {
-  if (const Schema* schema = find_schema(schema_name)) {
+  if (const Schema* schema = find_schema(schema_name);
+      schema && schema->oid != kTemporarySchemaOid) {
     if (const Oid oid = find_scalar_type(*this, schema->oid, name)) {
       return oid;
     }
     const Oid element_oid =
         name.starts_with('_') ? find_scalar_type(*this, schema->oid, name.substr(1)) : kInvalidOid;
     return element_oid == kInvalidOid ? kInvalidOid : types::get_array_type(element_oid);
+  }
+  // The row type of a temporary table has no usable name, but hides the types of the search path.
+  if (const Relation relation =
+          schema_name.empty() ? resolve_relation("", name, search_path) : Relation();
+      relation.is_table() && relation.table->is_temporary()) {
+    return kInvalidOid;
   }
   // pg_catalog precedes the search path.
   if (schema_name.empty() && types::find_type_by_name(name) == nullptr) {

@@ -4,6 +4,7 @@
 #include "transaction/database.h"
 #include "transaction/primary_state.h"
 #include "transaction/record/load_record.h"
+#include "transaction/temporary_tables.h"
 
 namespace walshift::transaction {
 
@@ -32,6 +33,10 @@ void TransactionContext::check_writable(std::string_view command) const {
   if (options_.is_serializable) [[unlikely]] {
     throw_unsupported(fmt::format("{} at isolation level SERIALIZABLE", command));
   }
+}
+
+size_t TransactionContext::count_temporary_writes() const {
+  return options_.temporary_tables->get_write_count();
 }
 
 void TransactionContext::confirm_term() const {

@@ -16,6 +16,7 @@ class Database;
 class IndexEvaluator;
 struct LockOwner;
 class PrimaryState;
+class TemporaryTables;
 class WriteState;
 
 enum class IsolationLevel { kReadCommitted, kRepeatableRead };
@@ -39,6 +40,8 @@ struct TransactionOptions {
   // While no writer is SERIALIZABLE, PostgreSQL too runs such a reader exactly as REPEATABLE READ.
   bool is_serializable = false;          // Writes throw 0A000.
   std::shared_ptr<const Origin> origin;  // If set, the replication origin of the next writes.
+  // The session's, or null while it has none. One transaction at a time may use and replace it.
+  std::shared_ptr<TemporaryTables> temporary_tables;
 };
 
 // The options of one transaction, and the resources that its parts create on first use.
@@ -84,6 +87,11 @@ class TransactionContext {
   WriteState* find_write_state() const { return write_state_.get(); }
   std::unique_ptr<WriteState> take_write_state();
 
+  TemporaryTables* find_temporary_tables() const { return options_.temporary_tables.get(); }
+  size_t get_temporary_write_count() const {
+    return options_.temporary_tables == nullptr ? 0 : count_temporary_writes();
+  }
+
   // Assigns the xid on the first call.
   Xid get_xid();
   bool has_xid() const { return xid_ != 0; }
@@ -107,6 +115,7 @@ class TransactionContext {
  private:
   const std::shared_ptr<PrimaryState>& load_primary_state();
   WriteState& create_write_state();
+  size_t count_temporary_writes() const;
 
   Database& database_;
   TransactionOptions options_;

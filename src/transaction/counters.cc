@@ -21,6 +21,8 @@ constexpr int64_t kMinRangeSize = 32;
 constexpr int64_t kMaxRangeSize = 32768;
 constexpr Duration kRangeGrowthInterval = 1s;
 
+}  // namespace
+
 int64_t get_next_value(const catalog::Sequence& sequence, CounterPosition position) {
   const __int128 value = __int128{position.value} + (position.is_called ? sequence.increment : 0);
   const bool is_above_maximum = value > sequence.maximum_value;
@@ -32,8 +34,6 @@ int64_t get_next_value(const catalog::Sequence& sequence, CounterPosition positi
   }
   return static_cast<int64_t>(value);
 }
-
-}  // namespace
 
 const catalog::Sequence& get_xid_sequence() {
   static const catalog::Sequence sequence{.name = "xid", .counter_id = kXidCounterId};

@@ -37,6 +37,9 @@ constexpr Xid get_next_xid(Xid xid) {
 void encode_xid_end(Xid xid, std::string& payload);
 
 // `value` is that of a SystemKey::kCounter.
+// Throws 2200H beyond a bound of `sequence`.
+int64_t get_next_value(const catalog::Sequence& sequence, CounterPosition position);
+
 CounterPosition decode_position(std::string_view value);
 
 // Returns the position from which a new primary would continue.

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "transaction/temporary_tables.h"
 #include "transaction/write_state.h"
 
 namespace walshift::transaction {
@@ -41,10 +42,14 @@ Savepoint Transaction::create_savepoint() const {
   const WriteState* write_state = context_.find_write_state();
   Savepoint savepoint = write_state != nullptr ? write_state->create_savepoint() : Savepoint();
   savepoint.catalog_change_count = visibility_.get_catalog_change_count();
+  savepoint.temporary_write_count = context_.get_temporary_write_count();
   return savepoint;
 }
 
 void Transaction::rollback_to_savepoint(const Savepoint& savepoint) {
+  if (TemporaryTables* tables = context_.find_temporary_tables()) {
+    tables->truncate_writes(savepoint.temporary_write_count);
+  }
   if (WriteState* write_state = context_.find_write_state()) {
     write_state->rollback_to_savepoint(savepoint);
     publications_.invalidate_last_entry();
@@ -55,6 +60,12 @@ void Transaction::rollback_to_savepoint(const Savepoint& savepoint) {
 Lsn Transaction::commit() {
   const absl::Cleanup release_resources = [this] { rollback(); };
   reserver_.write_reserved_rows(RowLockMode::kApply);
+  if (TemporaryTables* tables = context_.find_temporary_tables()) [[unlikely]] {
+    const auto catalog = visibility_.get_catalog_change_count() > 0 ? get_catalog() : nullptr;
+    const Lsn end_lsn = committer_.commit_writes();
+    tables->commit_changes(catalog);
+    return end_lsn;
+  }
   return committer_.commit_writes();
 }
 
@@ -69,6 +80,12 @@ void Transaction::rollback() {
   context_.discard_loads();
   visibility_.end_transaction();
   publications_.reset();
+  if (auto& tables = context_.get_options().temporary_tables) [[unlikely]] {
+    tables->rollback_changes();
+    if (tables->is_empty()) {
+      tables = nullptr;
+    }
+  }
 }
 
 }  // namespace walshift::transaction

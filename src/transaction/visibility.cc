@@ -2,6 +2,7 @@
 
 #include "transaction/database.h"
 #include "transaction/primary_state.h"
+#include "transaction/temporary_tables.h"
 
 namespace walshift::transaction {
 namespace {
@@ -125,17 +126,25 @@ void Visibility::begin_statement(bool is_query) {
   has_run_query_ |= is_query;
   WriteState* write_state = context_.find_write_state();
   view_.write_count = write_state == nullptr ? 0 : write_state->get_write_set().get_write_count();
+  view_.temporary_write_count = context_.get_temporary_write_count();
+}
+
+catalog::CatalogPtr Visibility::apply_own_changes(catalog::CatalogPtr catalog) const {
+  if (TemporaryTables* tables = context_.find_temporary_tables()) {
+    catalog = tables->extend_catalog(catalog);
+  }
+  return catalog_changes_.empty() ? catalog : catalog->apply_changes(catalog_changes_);
 }
 
 const catalog::CatalogPtr& Visibility::load_catalog() {
   if (view_.snapshot == nullptr) {
     set_snapshot(database_.get_snapshot());
   }
-  if (catalog_changes_.empty()) {
+  if (catalog_changes_.empty() && context_.find_temporary_tables() == nullptr) {
     return committed_catalog_;
   }
   if (catalog_ == nullptr) {
-    catalog_ = committed_catalog_->apply_changes(catalog_changes_);
+    catalog_ = apply_own_changes(committed_catalog_);
   }
   return catalog_;
 }
@@ -146,11 +155,10 @@ catalog::CatalogPtr Visibility::get_newest_catalog() {
     return snapshot_catalog;
   }
   const catalog::CatalogPtr newest = database_.get_catalog();
-  if (catalog_changes_.empty()) {
-    return newest;
+  if (!catalog_changes_.empty()) {
+    context_.get_primary_state().check_not_superseded();
   }
-  context_.get_primary_state().check_not_superseded();
-  return newest->apply_changes(catalog_changes_);
+  return apply_own_changes(newest);
 }
 
 bool Visibility::is_catalog_outdated() const {
@@ -210,6 +218,8 @@ void Visibility::wait_for_revealed_commits() {
 
 void Visibility::rollback_to_savepoint(const Savepoint& savepoint) {
   view_.write_count = std::min(view_.write_count, savepoint.write_count);
+  view_.temporary_write_count =
+      std::min(view_.temporary_write_count, savepoint.temporary_write_count);
   if (catalog_changes_.size() > savepoint.catalog_change_count) {
     catalog_changes_.resize(savepoint.catalog_change_count);
     catalog_ = nullptr;

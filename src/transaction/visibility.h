@@ -17,6 +17,7 @@ struct StatementView {
   size_t write_count = 0;  // Includes reservations.
   // Reads must include the commits up to here. Writes by key see them through the lock table.
   Lsn dependency_lsn = kInvalidLsn;
+  size_t temporary_write_count = 0;
 };
 
 using KeyUpdateRetention = std::shared_ptr<void>;
@@ -33,8 +34,10 @@ class Visibility {
   void begin_statement(bool is_query = true);
   void keep_snapshot() { keeps_snapshot_ = view_.snapshot != nullptr; }
   const catalog::CatalogPtr& get_catalog() {
-    return view_.snapshot != nullptr && catalog_changes_.empty() ? committed_catalog_
-                                                                 : load_catalog();
+    return view_.snapshot != nullptr && catalog_changes_.empty() &&
+                   context_.find_temporary_tables() == nullptr
+               ? committed_catalog_
+               : load_catalog();
   }
   catalog::CatalogPtr get_newest_catalog();
 
@@ -105,6 +108,7 @@ class Visibility {
  private:
   const catalog::CatalogPtr& load_catalog();
   void take_snapshot(bool is_query);
+  catalog::CatalogPtr apply_own_changes(catalog::CatalogPtr catalog) const;
   bool may_lack_catalog_change();
   void check_writes_not_superseded(Lsn snapshot_lsn);
 
@@ -122,7 +126,7 @@ class Visibility {
 
   catalog::CatalogPtr committed_catalog_;
   std::vector<catalog::Change> catalog_changes_;
-  catalog::CatalogPtr catalog_;  // committed_catalog_ with catalog_changes_, built on demand.
+  catalog::CatalogPtr catalog_;  // apply_own_changes(committed_catalog_), built on demand.
   catalog::CatalogPtr retained_catalog_;
 
   // The end of the latest commit whose pending version the transaction has seen.

@@ -1,5 +1,8 @@
 #include "types/index_tokens.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 
 #include "common/checksum.h"
@@ -43,6 +46,28 @@ void add_key_tokens(std::string_view json, std::vector<int64_t>& tokens) {
   }
 }
 
+// A token is three consecutive bytes, with ASCII letters in lower case.
+void add_trigrams(std::string_view text, bool is_ascii_only, std::vector<int64_t>& tokens) {
+  check_new_value_size((tokens.size() + text.size()) * sizeof(int64_t));
+  // Only these two other letters have an ASCII letter as their lower case.
+  const std::string folded = absl::StrReplaceAll(absl::AsciiStrToLower(std::string(text)),
+                                                 {{"\u0130", "i"}, {"\u212A", "k"}});
+  uint32_t trigram = 0;
+  for (size_t count = 0; const char byte : folded) {
+    runtime::yield_if_due();
+    trigram = (trigram << 8 | static_cast<uint8_t>(byte)) & 0xFFFFFF;
+    if (++count >= 3 && !(is_ascii_only && (trigram & 0x808080) != 0)) {
+      tokens.push_back(trigram);
+    }
+  }
+}
+
+std::vector<int64_t> sort_tokens(std::vector<int64_t> tokens) {
+  std::ranges::sort(tokens);
+  tokens.erase(std::ranges::unique(tokens).begin(), tokens.end());
+  return tokens;
+}
+
 }  // namespace
 
 bool has_element_tokens(Oid type) {
@@ -58,6 +83,8 @@ std::vector<int64_t> list_tokens(const Value& value, Oid type, bool includes_key
     if (includes_keys) {
       add_key_tokens(value.get_text(), tokens);
     }
+  } else if (is_string_type(type)) {
+    add_trigrams(value.get_text(), /*is_ascii_only=*/false, tokens);
   } else {
     for (const Value& element : value.get_array().elements) {
       runtime::yield_if_due();
@@ -66,9 +93,21 @@ std::vector<int64_t> list_tokens(const Value& value, Oid type, bool includes_key
       tokens.push_back(make_token(key, 0));
     }
   }
-  std::ranges::sort(tokens);
-  tokens.erase(std::ranges::unique(tokens).begin(), tokens.end());
-  return tokens;
+  return sort_tokens(std::move(tokens));
+}
+
+std::vector<int64_t> list_pattern_tokens(std::string_view pattern, bool ignores_case) {
+  std::vector<int64_t> tokens;
+  std::string literal;
+  for (size_t offset = 0; offset < pattern.size(); ++offset) {
+    if (pattern[offset] == '%' || pattern[offset] == '_') {
+      add_trigrams(std::exchange(literal, {}), ignores_case, tokens);
+    } else if (pattern[offset] != '\\' || ++offset < pattern.size()) {
+      literal += pattern[offset];
+    }
+  }
+  add_trigrams(literal, ignores_case, tokens);
+  return sort_tokens(std::move(tokens));
 }
 
 int64_t make_key_token(std::string_view key) { return make_token(key, 1); }

@@ -6,8 +6,8 @@
 #include "types/type.h"
 #include "types/value.h"
 
-// The keys of an inverted index: hashes of the parts of a jsonb value or an array. A value that
-// contains another has all of its tokens. Stored indexes depend on these exact results.
+// The keys of an inverted index: hashes of the parts of a jsonb value, an array or a text. A value
+// that contains another has all of its tokens. Stored indexes depend on these exact results.
 // Thread-safe.
 namespace walshift::types {
 
@@ -22,5 +22,8 @@ bool has_element_tokens(Oid type);
 std::vector<int64_t> list_tokens(const Value& value, Oid type, bool includes_keys);
 
 int64_t make_key_token(std::string_view key);
+
+// Returns tokens that each text has which matches the LIKE or ILIKE `pattern`.
+std::vector<int64_t> list_pattern_tokens(std::string_view pattern, bool ignores_case);
 
 }  // namespace walshift::types

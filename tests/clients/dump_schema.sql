@@ -89,6 +89,11 @@ INSERT INTO leases (network, flags) VALUES ('2001:db8::/32', '01');
 CREATE TABLE documents (body jsonb, tags text[]);
 CREATE INDEX ON documents USING gin (body jsonb_path_ops) WHERE tags IS NULL;
 CREATE INDEX ON documents USING gin (tags);
+CREATE DOMAIN shipping.weight AS numeric(6, 2) NOT NULL DEFAULT 1 CHECK (VALUE > 0);
+CREATE TABLE a_load (net shipping.weight, gross shipping.weight DEFAULT 2);
+INSERT INTO a_load DEFAULT VALUES;
+CREATE EXTENSION pg_trgm;
+CREATE INDEX ON documents USING gin ((body ->> 'name') gin_trgm_ops);
 
 CREATE TABLE visits (id int GENERATED ALWAYS AS IDENTITY, day date, page text CHECK (page <> ''),
   scratch_id int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);

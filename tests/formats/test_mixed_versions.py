@@ -35,6 +35,16 @@ VERSION_4_STATEMENTS = {
     "function in a row filter":
         "ALTER PUBLICATION feed SET TABLE items WHERE (sha224(label) > 'a')",
     "type in a check": "ALTER TABLE items ADD CHECK ('(0,1)'::tid IS NOT NULL)",
+    "notification": "NOTIFY items",
+    "temporary table": "CREATE TEMP TABLE scratch (id int)",
+    "unlogged table": "CREATE UNLOGGED TABLE cache (id int)",
+    "exclusion constraint": "CREATE TABLE seats (id int, EXCLUDE (id WITH =))",
+    "hash index": "CREATE INDEX ON items USING hash (id)",
+    "inverted index": "CREATE INDEX ON items USING gin ((ARRAY[id]))",
+    "row security": "ALTER TABLE items ENABLE ROW LEVEL SECURITY",
+    "address column": "CREATE TABLE hosts (address inet)",
+    "bit column": "CREATE TABLE masks (bits varbit)",
+    "domain": "CREATE DOMAIN amount AS int CHECK (VALUE > 0)",
 }
 # New syntax and new code paths whose records have the previous format.
 COMPATIBLE_STATEMENTS = [

@@ -32,6 +32,7 @@ CopyStmt: COPY (TABLE shop.orders) TO STDOUT
 CopyStmt: COPY shop.orders FROM STDIN
 CreateEnumStmt: CREATE TYPE shop.created AS ENUM ('a')
 CompositeTypeStmt: CREATE TYPE shop.created AS (a int)
+CreateDomainStmt: CREATE DOMAIN shop.created AS int
 CreateFunctionStmt: CREATE FUNCTION shop.created() RETURNS int LANGUAGE sql AS 'SELECT 1'
 CreateExtensionStmt: CREATE EXTENSION pgcrypto
 CreatePublicationStmt: CREATE PUBLICATION created

@@ -34,7 +34,7 @@ def test_outcomes_equal_postgres(connection, postgres, name):
 
 
 @pytest.mark.parametrize("statement", [
-    "CREATE TEMPORARY TABLE child (a int)",
+    "CREATE TEMPORARY SEQUENCE counter",
     "CREATE MATERIALIZED VIEW child AS SELECT 1",
     "CREATE RECURSIVE VIEW child (a) AS SELECT 1",
     "CREATE VIEW child WITH (security_invoker) AS SELECT 1",
@@ -64,7 +64,7 @@ def test_unsupported_clause_is_refused(connection, statement):
     ("CREATE PROCEDURE", "{} p() LANGUAGE sql AS 'SELECT 1'"),
     ("CALL", "{} p()"),
     ("CREATE EXTENSION", "{} hstore"),
-    ("CREATE DOMAIN", "{} d AS int"),
+    ("ALTER DOMAIN", "{} d SET NOT NULL"),
     ("CREATE DATABASE", "{} d"),
     ("CREATE AGGREGATE", "{} a(int) (sfunc = f, stype = int)"),
     ("SERIALIZABLE", "BEGIN ISOLATION LEVEL {}; CREATE TABLE t ()"),

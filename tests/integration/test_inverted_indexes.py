@@ -90,3 +90,28 @@ def test_scan_reads_the_rarest_token(connection):
             SELECT FROM events WHERE body @> '{{"a": 1, "b": {number}, "c": 1}}'""").fetchall()
         assert plan[0]["Plan"]["Actual Rows"] == 1
         assert not plan[0]["Plan"].get("Rows Removed by Filter")
+
+
+def test_trigram_index_finds_what_a_scan_finds(connection):
+    generator = random.Random(0)
+
+    def make_text(characters, length):
+        return "".join(generator.choices(characters, k=length))
+
+    letters = "aAkK\u212ai\u0130\u00e4\u00c4"
+    connection.execute("CREATE EXTENSION pg_trgm; CREATE TABLE names (name varchar);"
+                       "CREATE INDEX ON names USING gin (name gin_trgm_ops)")
+    connection.execute("INSERT INTO names SELECT unnest(%s::text[])",
+                       [[make_text(letters + "%", generator.randrange(12)) for _ in range(3000)]])
+    match_count = 0
+    for _ in range(100):
+        pattern = "%" + make_text([*letters * 2, "%", "_", "\\%"], generator.randrange(6)) + "%"
+        for condition in ("name LIKE %s", "name ILIKE %s"):
+            query = "SELECT count(*) FROM names WHERE "
+            assert "Index Cond" in str(
+                connection.execute(f"EXPLAIN {query}{condition}", [pattern]).fetchall())
+            row = connection.execute(query + condition, [pattern]).fetchone()
+            assert row == connection.execute(f"{query}({condition})::int = 1", [pattern]).fetchone()
+            match_count += row[0] > 0
+    assert match_count > 100
+    assert capture_sql_state(connection, "DROP EXTENSION pg_trgm") == "2BP01"

@@ -64,7 +64,8 @@ def generate_link(publisher, subscriber):
     for (name,) in subscriber.execute("SELECT subname FROM pg_subscription"):
         subscriber.execute(f"DROP SUBSCRIPTION {name}")
     link.execute_on_both("DROP PUBLICATION IF EXISTS changes, others; "
-                         "DROP TABLE IF EXISTS items, details; DROP TYPE IF EXISTS color")
+                         "DROP TABLE IF EXISTS items, details; DROP TYPE IF EXISTS color; "
+                         "DROP DOMAIN IF EXISTS amount")
     wait_until(lambda: not publisher.execute("TABLE pg_replication_slots"), "no slot")
     wait_until(lambda: not link.has_problem(), "no problem")
 
@@ -406,6 +407,30 @@ def test_restored_backup_leaves_the_slot_alone(postgres_link, walshift_binary, t
         node.execute("DROP SUBSCRIPTION feed")
     link.alter_subscription("ENABLE")
     assert link.read_applied_rows() == [(1, None)]
+
+
+def test_domains_addresses_and_inverted_indexes_survive_subscription_and_backup(
+        link, walshift_binary, tmp_path, base_port):
+    link.execute_on_both("""
+        CREATE DOMAIN amount AS int CHECK (VALUE > 0);
+        CREATE TABLE details (id amount PRIMARY KEY, address inet, bits varbit, tags int[]);
+        CREATE INDEX ON details USING gin (tags)""")
+    link.publisher.execute("INSERT INTO details VALUES (1, '10.0.0.1/8', '101', '{1,2}')")
+    link.subscribe()
+    link.assert_equal_rows("TABLE details")
+    link.publisher.execute("INSERT INTO details VALUES (2, '::1', '', '{2,3}'); NOTIFY details;"
+                           "UPDATE details SET tags = '{3,4}' WHERE id = 1")
+    query = "SELECT * FROM details WHERE tags @> '{3}' ORDER BY id"
+    link.assert_equal_rows(query)
+    run_command(walshift_binary, "backup", "create", "--dsn", link.subscriber.dsn,
+                "--output-directory", tmp_path / "backup")
+    run_command(walshift_binary, "backup", "restore", "--backup-directory", tmp_path / "backup",
+                "--data-directory", tmp_path / "data", "--base-port", base_port, "--nodes", 1)
+    with Cluster(walshift_binary, tmp_path / "data", base_port, 1) as restored:
+        node = restored.get_primary()
+        assert node.execute(query) == link.publisher.execute(query)
+        with pytest.raises(psycopg.errors.CheckViolation):
+            node.execute("INSERT INTO details VALUES (0)")
 
 
 def test_publisher_failover_loses_and_repeats_nothing(cluster, node):

@@ -195,7 +195,8 @@ bool Session::can_move() const {
   // A replication connection moves only to reach the primary after a login on a standby.
   return (!status_.is_replication || (relay_ != nullptr && status_.statement_start_time == 0)) &&
          !transaction_block_.has_session_locks() && !transaction_block_.has_origin() &&
-         !has_used_local_slot_ && !statements_.has_holdable_portals() &&
+         !transaction_block_.has_temporary_tables() && !has_used_local_slot_ &&
+         !statements_.has_holdable_portals() &&
          !(has_created_temporary_slot_ &&
            std::ranges::any_of(get_node().get_slot_service().list_applied_slots(), is_own_slot));
 }

@@ -100,7 +100,8 @@ transaction::Transaction& TransactionBlock::begin_implicit_transaction() {
                                       .is_waiting_for_lock = &status.is_waiting_for_lock,
                                       .lock_owner = advisory_locks_.get_owner(),
                                       .index_evaluator = index_evaluator_.get(),
-                                      .origin = origin_});
+                                      .origin = origin_,
+                                      .temporary_tables = temporary_tables_});
   state_ = State::kImplicit;
   apply_lock_timeout();
   status.transaction_start_time.store(session_.get_statement_start_time(),
@@ -246,6 +247,13 @@ void TransactionBlock::end_transaction(bool is_committed) {
     listener->end_transaction(is_committed);
   }
   transaction_->rollback();  // It can wait, and list_hot_memory then reads the transaction.
+  if (has_temporary_tables()) [[unlikely]] {
+    const bool is_first_table = temporary_tables_ == nullptr;
+    temporary_tables_ = transaction_->get_options().temporary_tables;
+    if (is_first_table && session_.get_relay() != nullptr) {
+      session_.get_relay()->mark_irrevocable();
+    }
+  }
   transaction_.reset();
   published_snapshot_.reset();
   session_.get_status().task->set_urgent(false);

@@ -102,6 +102,11 @@ class TransactionBlock {
   // The replication origin of the session's later writes. A rollback does not undo it.
   void set_origin(std::shared_ptr<const transaction::Origin> origin);
   bool has_origin() const { return origin_ != nullptr; }
+  // Includes those of the current transaction.
+  bool has_temporary_tables() const {
+    return temporary_tables_ != nullptr ||
+           (transaction_ && transaction_->get_options().temporary_tables != nullptr);
+  }
 
  private:
   struct NamedSavepoint {
@@ -142,6 +147,7 @@ class TransactionBlock {
   std::optional<TransactionModes> lost_modes_;
   std::vector<NamedSavepoint> savepoints_;
   std::shared_ptr<const transaction::Origin> origin_;
+  std::shared_ptr<transaction::TemporaryTables> temporary_tables_;  // Of earlier transactions.
   std::shared_ptr<const void> published_snapshot_;
 };
 

@@ -6,6 +6,7 @@
 #include "server/session/channel_listener.h"
 #include "server/session/session.h"
 #include "server/subscription/statements.h"
+#include "sql/ddl/temporary_table.h"
 #include "sql/parser/wait_statement.h"
 
 namespace walshift::server {
@@ -35,6 +36,10 @@ CursorPtr execute_discard(Session& session, const NodePtr& statement) {
     }
     reset_all_settings(session);
     session.assign_setting("role", std::nullopt, /*is_local=*/false);
+  }
+  if ((command == "DISCARD ALL" || command == "DISCARD TEMP") &&
+      session.get_transaction_block().has_temporary_tables()) {
+    sql::ddl::drop_temporary_tables(session);
   }
   if (command == "DISCARD ALL" || command == "DISCARD SEQUENCES") {
     session.modify_sequence_values() = {};

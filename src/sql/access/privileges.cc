@@ -56,6 +56,8 @@ SecuredObject describe_object(const Catalog& catalog, Oid oid) {
     object = {"type", type->name, type->schema_oid};
   } else if (const catalog::CompositeType* type = catalog.find_composite_type(oid)) {
     object = {"type", type->name, type->schema_oid};
+  } else if (const catalog::Domain* domain = catalog.find_domain(oid)) {
+    object = {"type", domain->name, domain->schema_oid};
   } else if (const catalog::Routine* routine = catalog.find_routine(oid)) {
     object = {"function", routine->name, routine->schema_oid, kExecute};
     public_privileges = kExecute;

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "sql/binder/domain_binder.h"
 #include "sql/binder/grouping.h"
 #include "sql/binder/modify_binder.h"
 #include "sql/binder/parameter_names.h"
@@ -148,6 +149,10 @@ types::Type resolve_element_type_name(const Node& type_name, const BindEnvironme
       if (!modifiers.empty()) {
         throw Error(sql_state::kSyntaxError, "type modifier is not allowed for type \"{}\"",
                     names.back());
+      }
+      if (const catalog::Domain* domain =
+              environment.catalog.find_domain(types::get_scalar_type(oid))) {
+        return get_alias_type(*domain, type_name["arrayBounds"] || types::is_array_type(oid));
       }
       return type_name["arrayBounds"] ? types::get_array_type(oid) : oid;
     }

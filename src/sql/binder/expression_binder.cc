@@ -8,6 +8,7 @@
 #include "runtime/task.h"
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
+#include "sql/binder/domain_binder.h"
 #include "sql/binder/index_binder.h"
 #include "sql/binder/parameter_names.h"
 #include "sql/binder/record.h"
@@ -265,6 +266,14 @@ Expression bind_array(const Node& node, Scope& scope) {
 }
 
 Expression bind_cast(const Node& node, Scope& scope) {
+  // A view or a definition would have to depend on the domain.
+  if (const BindState& state = scope.state;
+      state.allows_parameters && !node.is_stored() && state.expanding_views.empty()) {
+    if (const catalog::Domain* domain = find_named_domain(node["typeName"], state.environment);
+        domain != nullptr && domain->has_constraints()) {
+      return make_domain_cast(bind_expression(node["arg"], scope), *domain, scope);
+    }
+  }
   const types::Type type = bind_type_name(node["typeName"], scope.state);
   Expression result;
   if (node["arg"].has_type("A_ArrayExpr") && types::is_array_type(type.oid)) {

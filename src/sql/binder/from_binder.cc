@@ -435,8 +435,13 @@ FromItem bind_catalog_relation(const Node& node, Scope& scope) {
     schema_names = {source->schema_name};
   } else if (node["schemaname"]) {
     schema_names = {node["schemaname"].get_string()};
-  } else if (std::ranges::count(schema_names, "pg_catalog") == 0) {
-    schema_names.insert(schema_names.begin(), "pg_catalog");
+  } else {
+    for (const std::string_view first :
+         {std::string_view("pg_catalog"), catalog::kTemporarySchemaName}) {
+      if (std::ranges::count(schema_names, first) == 0) {
+        schema_names.emplace(schema_names.begin(), first);
+      }
+    }
   }
   for (const std::string& schema_name : schema_names) {
     ScopeRelation relation{schema_name, name};

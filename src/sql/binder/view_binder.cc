@@ -128,6 +128,14 @@ types::Type bind_type_name(const Node& type_name, BindState& state) {
   if (is_defining_view(state) && types::is_row_type(types::get_scalar_type(type.oid))) {
     throw_unsupported("a cast to a row type in a view");
   }
+  // The stored text would be resolved with its reader's search path.
+  if (const std::vector<std::string> names =
+          is_defining_view(state) ? type_name["names"].get_strings() : std::vector<std::string>();
+      !names.empty() && !types::is_user_type(type.oid) &&
+      state.environment.catalog.resolve_user_type(names.size() == 2 ? names[0] : "", names.back(),
+                                                  state.environment.search_path) != kInvalidOid) {
+    throw_unsupported("a cast to a domain in a view");
+  }
   if (types::is_user_type(type.oid)) {
     record_view_source(type_name, type.oid, {}, state);
   }

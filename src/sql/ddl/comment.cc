@@ -1,4 +1,5 @@
 #include "sql/ddl/composite_type.h"
+#include "sql/ddl/domain.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
 #include "sql/ddl/routine.h"
@@ -23,7 +24,7 @@ Oid require_constraint(const catalog::Table& table, const std::string& name) {
     throw Error(sql_state::kUndefinedObject, "constraint \"{}\" for table \"{}\" does not exist",
                 name, table.name);
   }
-  const auto check = std::ranges::find(table.checks, name, &catalog::CheckConstraint::name);
+  const auto check = std::ranges::find(table.checks, name, &catalog::CheckConstraint::get_own_name);
   if (check != table.checks.end()) {
     return check->oid;
   }
@@ -73,6 +74,13 @@ Target open_target(const std::string& kind, const Node& name, Context& context) 
   }
   if (kind == "COLUMN" || kind == "TABCONSTRAINT" || kind == "TRIGGER") {
     return open_table_part(name.get_strings(), kind, context);
+  }
+  if (kind == "DOMAIN") {
+    const catalog::Domain* domain = open_domain(name["names"], kCommentLockMode, context);
+    if (domain == nullptr) {
+      throw make_missing_domain_error(name["names"], context);
+    }
+    return {domain->oid};
   }
   if (kind == "TYPE") {
     const auto* composite = open_composite_type(name["names"], kCommentLockMode, context);

@@ -7,6 +7,7 @@
 #include "sql/ddl/extension.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/stored_sql.h"
+#include "sql/ddl/temporary_table.h"
 #include "sql/ddl/unicode_migration.h"
 #include "sql/executor/enclosing_write.h"
 #include "sql/executor/triggers.h"
@@ -65,6 +66,7 @@ void Context::apply_change(const catalog::Change& change) {
                 "cannot change \"{}\" because it is being used by active queries in this session",
                 table->name);
   }
+  check_temporary_objects(change, *get_transaction().get_catalog());
   check_stored_sql_version(change, *this);
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
     check_reservable_columns(**table);
@@ -79,6 +81,20 @@ void Context::apply_change(const catalog::Change& change) {
   get_transaction().get_schema_writer().change_catalog({&change, 1});
   if (!has_existed && is_secured_object()) {
     initialize_access(change.oid, session_.get_role_oid(), *this);
+  }
+}
+
+void Context::create_temporary_schema() {
+  constexpr Oid kOid = catalog::kTemporarySchemaOid;
+  if (std::exchange(enables_unicode_rules_, false)) {
+    enable_unicode_rules(get_transaction());
+  }
+  const catalog::ObjectAccess access{
+      kOid, kInitialRoleOid, {{kPublicRoleOid, privilege::kUsage | privilege::kCreate}}};
+  for (const catalog::Change& change :
+       {catalog::make_put_change(catalog::Schema{kOid, std::string(catalog::kTemporarySchemaName)}),
+        catalog::Change{kOid, std::make_shared<const catalog::ObjectAccess>(access)}}) {
+    get_transaction().get_schema_writer().change_catalog({&change, 1});
   }
 }
 
@@ -190,7 +206,8 @@ const catalog::Table& Context::open_table(const Node& range_variable, LockMode m
 
 const catalog::Schema& Context::open_schema(std::string_view name) {
   for (const std::string& candidate : session_.get_search_path()) {
-    if (name.empty() && get_catalog().find_schema(candidate) != nullptr) {
+    if (name.empty() && candidate != catalog::kTemporarySchemaName &&
+        get_catalog().find_schema(candidate) != nullptr) {
       name = candidate;
     }
   }
@@ -207,6 +224,11 @@ const catalog::Schema& Context::open_schema(std::string_view name) {
 
 Oid Context::open_creation_schema(const QualifiedName& name) {
   check_database_name(name);
+  if (const auto& path = session_.get_search_path();
+      (name.schema_name.empty() && !path.empty() ? path[0] : name.schema_name) ==
+      catalog::kTemporarySchemaName) {
+    throw_unsupported("this use of the schema pg_temp");
+  }
   const catalog::Schema& schema = open_schema(name.schema_name);
   if (schema.is_system()) {
     throw Error(sql_state::kInsufficientPrivilege, "permission denied to create \"{}.{}\"",
@@ -217,6 +239,9 @@ Oid Context::open_creation_schema(const QualifiedName& name) {
 }
 
 void Context::lock_name(Oid schema_oid, std::string_view name, LockMode mode) {
+  if (schema_oid == catalog::kTemporarySchemaOid) {
+    return;  // Each session has its own names.
+  }
   get_transaction().get_object_locker().lock_object(
       compute_checksum(name, schema_oid) | kNameLockFlag, mode);
 }
@@ -242,7 +267,8 @@ bool Context::reserve_relation_name(Oid schema_oid, std::string_view name, bool 
         is_duplicate_ok, Error(sql_state::kDuplicateTable, "relation \"{}\" already exists", name));
     return false;
   }
-  if (get_catalog().find_enum(schema_oid, name) != nullptr) {
+  if (get_catalog().find_enum(schema_oid, name) != nullptr ||
+      get_catalog().find_domain(schema_oid, name) != nullptr) {
     throw Error(sql_state::kDuplicateObject, "type \"{}\" already exists", name);
   }
   if (!get_catalog().find_relation(schema_oid, name)) {

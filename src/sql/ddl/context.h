@@ -53,6 +53,7 @@ class Context {
     apply_change(catalog::make_put_change(std::move(object)));
   }
   void drop_object(Oid oid) { apply_change(catalog::make_drop_change(oid)); }
+  void create_temporary_schema();
 
   // Throws `error`, or for IF [NOT] EXISTS (`is_tolerated`) sends it as a notice.
   void throw_unless_tolerated(bool is_tolerated, const Error& error);

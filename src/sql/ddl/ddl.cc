@@ -7,6 +7,7 @@
 #include "sql/binder/scope.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/composite_type.h"
+#include "sql/ddl/domain.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
 #include "sql/ddl/foreign_keys.h"
@@ -109,6 +110,7 @@ constexpr Handler kHandlers[] = {
     {"CommentStmt", ddl::execute_comment, "COMMENT"},
     {"CompositeTypeStmt", ddl::execute_create_composite_type, "CREATE TYPE"},
     {"ConstraintsSetStmt", ddl::execute_set_constraints, {}, RoutineRestriction::kNoSchemaChange},
+    {"CreateDomainStmt", ddl::execute_create_domain, "CREATE DOMAIN"},
     {"CreateEnumStmt", ddl::execute_create_enum, "CREATE TYPE"},
     {"CreateExtensionStmt", ddl::execute_create_extension, "CREATE EXTENSION"},
     {"CreateFunctionStmt", ddl::execute_create_function, "CREATE FUNCTION"},

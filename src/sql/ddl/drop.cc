@@ -4,6 +4,7 @@
 
 #include "sql/ddl/composite_type.h"
 #include "sql/ddl/concurrent_index.h"
+#include "sql/ddl/domain.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
 #include "sql/ddl/foreign_keys.h"
@@ -164,6 +165,11 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
       drop_enum(*type, is_cascade, context);
     }
   }
+  for (const Oid oid : lock_members(context.get_catalog().get_domains(), "type")) {
+    if (const catalog::Domain* domain = context.get_catalog().find_domain(oid)) {
+      drop_domain(*domain, is_cascade, context);
+    }
+  }
   for (const catalog::Extension& extension : schema->extensions) {
     context.require_cascade(is_cascade, "schema " + name, "extension " + extension.name);
     drop_extension({schema, &extension}, is_cascade, context);
@@ -218,9 +224,15 @@ std::string execute_drop(const Node& statement, Context& context) {
       if (const catalog::Relation relation = open_relation(object, RelationKind::kSequence)) {
         drop_sequence(*relation.sequence, is_cascade, context);
       }
-    } else if (kind == "TYPE") {
-      if (const auto* composite =
-              open_composite_type(object["names"], LockMode::kAccessExclusive, context)) {
+    } else if (kind == "TYPE" || kind == "DOMAIN") {
+      if (const auto* domain = open_domain(object["names"], LockMode::kAccessExclusive, context)) {
+        drop_domain(*domain, is_cascade, context);
+      } else if (kind == "DOMAIN") {
+        const Error error = make_missing_domain_error(object["names"], context);
+        context.throw_unless_tolerated(
+            is_missing_ok && error.get_state() == sql_state::kUndefinedObject, error);
+      } else if (const auto* composite =
+                     open_composite_type(object["names"], LockMode::kAccessExclusive, context)) {
         drop_composite_type(*composite, is_cascade, context);
       } else if (const catalog::Enum* type = open_enum(object["names"], LockMode::kAccessExclusive,
                                                        context, is_missing_ok)) {

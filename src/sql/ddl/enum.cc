@@ -87,20 +87,6 @@ void drop_dependent_parts(Table table, const catalog::Enum& type, Context& conte
   editor.apply_edits();
 }
 
-// Returns an even OID whose successor is allocated too.
-Oid allocate_enum_oid(Context& context) {
-  for (Oid previous = context.allocate_oid();;) {
-    const Oid oid = context.allocate_oid();
-    if (oid >= types::kFirstRowTypeOid) {
-      throw Error(sql_state::kProgramLimitExceeded, "OID {} is too large for an enum", oid);
-    }
-    if (types::is_enum_type(previous) && oid == types::get_array_type(previous)) {
-      return previous;
-    }
-    previous = oid;
-  }
-}
-
 void insert_label(catalog::Enum& type, size_t index, const std::string& name, Context& context) {
   constexpr size_t kMaxLabelCount = 10'000;
   check_enum_label(name);
@@ -127,6 +113,19 @@ std::vector<Oid> lock_dependent_relations(Oid type_oid, Context& context) {
     }
   }
   return oids;
+}
+
+Oid allocate_enum_oid(Context& context) {
+  for (Oid previous = context.allocate_oid();;) {
+    const Oid oid = context.allocate_oid();
+    if (oid >= types::kFirstRowTypeOid) {
+      throw Error(sql_state::kProgramLimitExceeded, "OID {} is too large for an enum", oid);
+    }
+    if (types::is_enum_type(previous) && oid == types::get_array_type(previous)) {
+      return previous;
+    }
+    previous = oid;
+  }
 }
 
 void check_enum_label(const std::string& name) {
@@ -156,8 +155,8 @@ const catalog::Enum* open_enum(const Node& names, LockMode mode, Context& contex
     context.lock_relation(locked_oid, mode);
   }
   if (types::find_type_by_name(name.name) != nullptr ||
-      types::is_row_type(context.get_catalog().resolve_user_type(
-          name.schema_name, name.name, context.get_session().get_search_path()))) {
+      context.get_catalog().resolve_user_type(
+          name.schema_name, name.name, context.get_session().get_search_path()) != kInvalidOid) {
     throw Error(sql_state::kWrongObjectType, "{} is not an enum", name.name);
   }
   context.throw_unless_tolerated(
@@ -267,6 +266,7 @@ void reserve_type_name(Oid schema_oid, const std::string& name, Context& context
   const catalog::Catalog& catalog = context.get_catalog();
   if (catalog.find_enum(schema_oid, name) != nullptr ||
       catalog.find_composite_type(schema_oid, name) != nullptr ||
+      catalog.find_domain(schema_oid, name) != nullptr ||
       catalog.find_table(schema_oid, name) != nullptr) {
     throw Error(sql_state::kDuplicateObject, "type \"{}\" already exists", name);
   }

@@ -26,6 +26,9 @@ void reserve_type_name(Oid schema_oid, const std::string& name, Context& context
 // Locks the tables and views that use `type_oid`.
 std::vector<Oid> lock_dependent_relations(Oid type_oid, Context& context);
 
+// Returns an even OID whose successor is allocated too.
+Oid allocate_enum_oid(Context& context);
+
 // Throws 42602 if `name` is too long.
 void check_enum_label(const std::string& name);
 

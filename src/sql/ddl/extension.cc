@@ -33,6 +33,10 @@ ExtensionNames list_used_extensions(catalog::Table table) {
   for (const std::string* expression : list_stored_expressions(table)) {
     add_used_extensions(*parse_expression(*expression), names);
   }
+  if (std::ranges::count(table.indexes, catalog::IndexMethod::kGinTrigrams,
+                         &catalog::Index::method) > 0) {
+    names.insert("pg_trgm");
+  }
   if (table.is_view()) {
     add_used_extensions(*parse_sql(table.view_query).front().root, names);
   }

@@ -3,6 +3,7 @@
 #include "sql/access/privileges.h"
 #include "sql/ddl/access_statements.h"
 #include "sql/ddl/composite_type.h"
+#include "sql/ddl/domain.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
@@ -297,7 +298,7 @@ std::string execute_alter_default_privileges(const Node& statement, Context& con
 
 std::string execute_alter_owner(const Node& statement, Context& context) {
   const std::string keyword = describe_enumerator(statement["objectType"].get_string());
-  if (keyword != "SCHEMA" && keyword != "PUBLICATION" && keyword != "TYPE" &&
+  if (keyword != "SCHEMA" && keyword != "PUBLICATION" && keyword != "TYPE" && keyword != "DOMAIN" &&
       !is_routine_keyword(keyword)) {
     throw_unsupported(fmt::format("ALTER {} ... OWNER TO", keyword));
   }
@@ -311,11 +312,17 @@ std::string execute_alter_owner(const Node& statement, Context& context) {
     assign_owner(oid, owner.oid, context);
   } else if (keyword != "PUBLICATION") {
     const Node& name_node = statement["object"];
+    const auto* domain =
+        keyword == "DOMAIN" ? open_domain(name_node, kGrantLockMode, context) : nullptr;
+    if (keyword == "DOMAIN" && domain == nullptr) {
+      throw make_missing_domain_error(name_node, context);
+    }
     const auto* composite =
         keyword == "TYPE" ? open_composite_type(name_node, kGrantLockMode, context) : nullptr;
-    const Oid oid = composite != nullptr ? composite->oid
-                    : keyword == "TYPE"  ? open_enum(name_node, kGrantLockMode, context)->oid
-                                         : open_routine(name_node, kGrantLockMode, context)->oid;
+    const Oid oid = domain != nullptr      ? domain->oid
+                    : composite != nullptr ? composite->oid
+                    : keyword == "TYPE"    ? open_enum(name_node, kGrantLockMode, context)->oid
+                                           : open_routine(name_node, kGrantLockMode, context)->oid;
     check_transfer(owner, owner.oid, describe_object(context.get_catalog(), oid).schema_oid,
                    context);
     assign_owner(oid, owner.oid, context);

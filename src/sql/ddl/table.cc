@@ -12,6 +12,7 @@
 #include "sql/ddl/routine.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/temporary_table.h"
 #include "sql/ddl/trigger.h"
 #include "sql/ddl/view.h"
 #include "sql/executor/triggers.h"
@@ -205,20 +206,19 @@ std::optional<catalog::Table> reserve_table(const Node& range_variable, const No
                                             const Node& options, bool is_duplicate_ok,
                                             Context& context) {
   const bool is_unlogged = range_variable["relpersistence"].get_string() == "u";
-  is_unlogged ? context.require_cluster_version_4("UNLOGGED")
-              : require_permanent_relation(range_variable);
-  if (on_commit.get_string() != "ONCOMMIT_NOOP") {
-    throw Error(sql_state::kInvalidTableDefinition,
-                "ON COMMIT can only be used on temporary tables");
+  if (is_unlogged) {
+    context.require_cluster_version_4("UNLOGGED");
   }
   check_storage_parameters(options);
   const QualifiedName name = read_range_variable(range_variable);
-  const Oid schema_oid = context.open_creation_schema(name);
+  const Oid schema_oid = is_temporary_target(range_variable) ? open_temporary_schema(name, context)
+                                                             : context.open_creation_schema(name);
   if (!context.reserve_relation_name(schema_oid, name.name, is_duplicate_ok)) {
     return std::nullopt;
   }
   catalog::Table table{context.allocate_oid(), schema_oid, name.name, context.allocate_oid()};
-  table.is_unlogged = is_unlogged;
+  table.is_unlogged = is_unlogged || table.is_temporary();
+  set_commit_action(table, on_commit, context);
   return table;
 }
 
@@ -454,9 +454,9 @@ std::string execute_rename(const Node& statement, Context& context) {
 }
 
 std::string execute_truncate(const Node& statement, Context& context) {
-  const transaction::Truncation truncation{lock_truncated_tables(statement, context),
-                                           has_cascade(statement),
-                                           statement["restart_seqs"].get_boolean()};
+  transaction::Truncation truncation{lock_truncated_tables(statement, context),
+                                     has_cascade(statement),
+                                     statement["restart_seqs"].get_boolean()};
   std::deque<TableTriggers> triggers;
   for (const Oid oid : truncation.table_oids) {
     triggers.emplace_back(context.get_catalog().share_table(oid), context.get_session());
@@ -478,7 +478,11 @@ std::string execute_truncate(const Node& statement, Context& context) {
     assign_new_storage(table, context);
     context.put_object(std::move(table));
   }
-  context.get_transaction().get_schema_writer().log_truncation(truncation);
+  std::erase_if(truncation.table_oids,
+                [&](Oid oid) { return context.get_catalog().find_table(oid)->is_temporary(); });
+  if (!truncation.table_oids.empty()) {
+    context.get_transaction().get_schema_writer().log_truncation(truncation);
+  }
   std::ranges::for_each(triggers, &TableTriggers::fire_queued_triggers);
   return "TRUNCATE TABLE";
 }

@@ -5,6 +5,7 @@
 #include "sql/binder/collation.h"
 #include "sql/binder/column_name.h"
 #include "sql/binder/deparse.h"
+#include "sql/binder/domain_binder.h"
 #include "sql/ddl/column_options.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/statements.h"
@@ -45,10 +46,20 @@ types::Type resolve_column_type(std::string_view column_name, const Node& defini
       serial_type && definition["colname"]) {
     return *serial_type;
   }
+  if (const catalog::Domain* domain =
+          find_named_domain(definition["typeName"], context.make_bind_environment())) {
+    return domain->value.type;
+  }
   const types::Type type =
       resolve_type_name(definition["typeName"], context.make_bind_environment());
   check_column_type(column_name, type);
   return type;
+}
+
+Oid find_domain_oid(const Node& definition, Context& context) {
+  const catalog::Domain* domain =
+      find_named_domain(definition["typeName"], context.make_bind_environment());
+  return domain != nullptr ? domain->oid : kInvalidOid;
 }
 
 types::Collation resolve_column_collation(const Node& definition, Oid type, Context& context) {
@@ -243,6 +254,8 @@ std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is
                 "conflicting NULL/NOT NULL declarations for column \"{}\" of table \"{}\"", name,
                 table_.name);
   }
+  column.domain_oid = find_domain_oid(definition, context_);
+  add_domain_constraints(column);
   if (!column.default_expression.empty()) {
     conversions_.push_back({column.number, bind_default(column)});
     needs_rewrite_ |= is_volatile(conversions_.back().expression.expression);
@@ -369,6 +382,8 @@ void TableEditor::set_column_default(const std::string& name, const Node& expres
   if (expression) {
     column.default_expression = format_default(expression, context_);
     bind_default(column);
+  } else if (const catalog::Domain* domain = find_column_domain(column)) {
+    column.default_expression = domain->value.default_expression;
   }
 }
 
@@ -386,7 +401,8 @@ void TableEditor::set_column_not_null(const std::string& name, bool is_not_null)
     }
   }
   needs_validation_ |= is_not_null && !column.is_not_null && !is_proven_not_null(column);
-  column.is_not_null = is_not_null;
+  const catalog::Domain* domain = find_column_domain(column);
+  column.is_not_null = is_not_null || (domain != nullptr && domain->value.is_not_null);
 }
 
 void TableEditor::set_column_options(const std::string& name, const Node& command) {
@@ -443,6 +459,7 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   if (column.type != original_->get_column(column.number).type) {
     throw Error(sql_state::kFeatureNotSupported, "cannot alter type of column \"{}\" twice", name);
   }
+  remove_domain_constraints(column);
   remove_null_default(column);
   const Node& using_expression = definition["raw_default"];
   if (!list_generated_dependents(column.number).empty()) {
@@ -495,6 +512,8 @@ void TableEditor::set_column_type(const std::string& name, const Node& definitio
   const bool changes_operators = column.type.oid != type.oid || column.collation != collation;
   column.type = type;
   column.collation = collation;
+  column.domain_oid = find_domain_oid(definition, context_);
+  add_domain_constraints(column);
   if (!column.default_expression.empty()) {
     bind_default(column);
   }

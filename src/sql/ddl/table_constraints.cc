@@ -129,7 +129,8 @@ void TableEditor::add_check(const Node& constraint) {
 
 void TableEditor::validate_constraint(const std::string& name) {
   const auto key = std::ranges::find(table_.foreign_keys, name, &catalog::ForeignKey::name);
-  const auto check = std::ranges::find(table_.checks, name, &catalog::CheckConstraint::name);
+  const auto check =
+      std::ranges::find(table_.checks, name, &catalog::CheckConstraint::get_own_name);
   if (key != table_.foreign_keys.end()) {
     key->is_validated = true;
   } else if (check != table_.checks.end()) {
@@ -297,7 +298,8 @@ void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, b
                               is_cascade, context_);
     table_.primary_key.reset();
   }
-  if (const auto dropped = std::ranges::find(table_.checks, name, &catalog::CheckConstraint::name);
+  if (const auto dropped =
+          std::ranges::find(table_.checks, name, &catalog::CheckConstraint::get_own_name);
       dropped != table_.checks.end()) {
     std::erase_if(table_.checks, [oid = dropped->oid](const catalog::CheckConstraint& check) {
       return check.oid == oid || check.replaced_oid == oid;
@@ -325,7 +327,8 @@ void TableEditor::rename_constraint(const std::string& old_name, const std::stri
     key->name = new_name;
     return;
   }
-  const auto check = std::ranges::find(table_.checks, old_name, &catalog::CheckConstraint::name);
+  const auto check =
+      std::ranges::find(table_.checks, old_name, &catalog::CheckConstraint::get_own_name);
   if (check == table_.checks.end()) {
     rename_index(old_name, new_name);
     return;

@@ -99,8 +99,15 @@ void TableEditor::check_index_types() const {
           (old_index == nullptr || original_->get_key_type(*old_index, position).oid != type)) {
         reject_oidvector(type, "a primary or unique key");
       }
-      if (index->is_inverted() && type != types::kJsonb &&
-          (index->method == catalog::IndexMethod::kGinPaths || !types::has_element_tokens(type))) {
+      if (index->method == catalog::IndexMethod::kGinTrigrams) {
+        if (type != types::kText && type != types::kVarchar) {
+          throw Error(sql_state::kDatatypeMismatch,
+                      "operator class \"gin_trgm_ops\" does not accept data type {}",
+                      types::format_type(type));
+        }
+      } else if (index->is_inverted() && type != types::kJsonb &&
+                 (index->method == catalog::IndexMethod::kGinPaths ||
+                  !types::has_element_tokens(type))) {
         throw Error(sql_state::kUndefinedObject,
                     "data type {} has no default operator class for access method \"gin\"",
                     types::format_type(type));

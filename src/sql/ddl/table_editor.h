@@ -116,6 +116,11 @@ class TableEditor {
   void inherit_foreign_keys();
   void validate_key_tree(Oid table_oid, Oid key_oid);
 
+  // domain.cc. The second copies the default and constraints of column.domain_oid, if that is set.
+  const catalog::Domain* find_column_domain(const catalog::Column& column);
+  void add_domain_constraints(catalog::Column& column);
+  void remove_domain_constraints(catalog::Column& column);
+
   catalog::Column& get_mutable_column(std::string_view name);
   void check_not_identity(const catalog::Column& column) const;
   // Validates the generated columns that the statement adds, once all columns are known.

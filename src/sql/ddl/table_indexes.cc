@@ -33,6 +33,9 @@ catalog::IndexMethod read_gin_operator_class(const Node& element, types::Type ty
   if (type.oid == types::kJsonb && name == "jsonb_path_ops") {
     return catalog::IndexMethod::kGinPaths;
   }
+  if (name == "gin_trgm_ops") {
+    return catalog::IndexMethod::kGinTrigrams;
+  }
   if (!name.empty() && name != (type.oid == types::kJsonb ? "jsonb_ops" : "array_ops")) {
     throw_unsupported(fmt::format("operator class \"{}\" for type {}", name, format_type(type)));
   }

@@ -110,6 +110,8 @@ void TableEditor::copy_columns(const Node& clause) {
       copy_comment(source, {source.oid, original.number}, table_.oid, {table_.oid, column.number},
                    context_);
     }
+    column.domain_oid = original.domain_oid;
+    add_domain_constraints(column);
     table_.columns.push_back(std::move(column));
   }
   for (catalog::Column& column : std::span(table_.columns).subspan(first_index)) {
@@ -125,7 +127,8 @@ void TableEditor::copy_constraints(const Node& clause) {
     }
   };
   for (const catalog::CheckConstraint& original : source.checks) {
-    if (has_option(clause, kConstraints) && original.replaced_oid == kInvalidOid) {
+    if (has_option(clause, kConstraints) && original.replaced_oid == kInvalidOid &&
+        !original.is_of_domain) {
       check_constraint_name(table_, original.name);
       table_.checks.push_back(
           {context_.allocate_oid(), original.name, original.expression, original.columns});

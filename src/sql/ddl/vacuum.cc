@@ -73,7 +73,7 @@ void update_statistics(Oid table_oid, std::map<catalog::StorageId, uint64_t>& ch
   transaction::Transaction& transaction = context.get_transaction();
   const transaction::StatementView view = transaction.get_visibility().prepare_read();
   const catalog::Table* table = context.get_catalog().find_table(table_oid);
-  if (table == nullptr || table->is_view()) {
+  if (table == nullptr || table->is_temporary() || table->is_view()) {
     return;
   }
   if (!context.get_authorizer().has_privilege(table_oid, privilege::kOwnership)) {

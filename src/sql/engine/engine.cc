@@ -206,7 +206,9 @@ PlanPtr Engine::acquire_plan(const Statement& statement, std::span<const Oid> pa
                           &object_names, options.enums, zone, style, catalog->has_unicode_rules(),
                           &session});
     });
-    if (is_cached_by_default(*plan)) {
+    // A plan for a catalog with temporary tables would displace that of the other sessions.
+    if (is_cached_by_default(*plan) &&
+        catalog->find_schema(catalog::kTemporarySchemaOid) == nullptr) {
       plan_cache_->add_plan(plan);
     }
   }

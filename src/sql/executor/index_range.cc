@@ -77,7 +77,10 @@ Value choose_token(const catalog::Index& index, const KeyCondition& condition, c
   }
   transaction::Transaction& transaction = execution.get_transaction();
   const std::vector<int64_t> tokens =
-      types::list_tokens(value, condition.value->type.oid, /*includes_keys=*/false);
+      condition.test == KeyTest::kContains
+          ? types::list_tokens(value, condition.value->type.oid, /*includes_keys=*/false)
+          : types::list_pattern_tokens(value.get_text(),
+                                       condition.test == KeyTest::kMatchesIgnoringCase);
   const transaction::SnapshotPtr snapshot = transaction.get_visibility().prepare_read().snapshot;
   return Value::from_integer(
       transaction::find_rarest_token(transaction.get_database(), *snapshot, index, tokens));

@@ -27,6 +27,8 @@ enum class KeyTest : uint8_t {
   // For an inverted index, as the only equality of its range.
   kContains,
   kHasKey,
+  kMatches,
+  kMatchesIgnoringCase,
 };
 
 // A test of `operand`, which reads one table, against `value`, which does not.

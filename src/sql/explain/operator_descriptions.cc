@@ -47,8 +47,8 @@ std::string format_equalities(const Expressions& left, const Expressions& right,
 }
 
 std::string format_key_condition(const KeyCondition& condition, Explainer& explainer) {
-  constexpr std::array kSymbols{"= ",          "< ",  "<= ", "> ",  ">= ", "IS NULL",
-                                "IS NOT NULL", "~~ ", "^@ ", "@> ", "? "};
+  constexpr std::array kSymbols{"= ",  "< ",  "<= ", "> ", ">= ", "IS NULL", "IS NOT NULL",
+                                "~~ ", "^@ ", "@> ", "? ", "~~ ", "~~* "};
   return fmt::format(
       "({} {}{})", explainer.format_expression(*condition.operand),
       kSymbols.at(static_cast<size_t>(condition.test)),

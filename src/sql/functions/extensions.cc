@@ -23,6 +23,13 @@ std::span<const AvailableExtension> list_available_extensions() {
       // Its views and functions are built in, and work without it.
       {"pg_stat_statements", "1.12",
        "track planning and execution statistics of all SQL statements executed"},
+      // Only for its operator class gin_trgm_ops.
+      {"pg_trgm",
+       "1.6",
+       "text similarity measurement and index searching based on trigrams",
+       {},
+       {"set_limit", "show_limit", "show_trgm", "similarity", "strict_word_similarity",
+        "word_similarity"}},
       {"pgcrypto",
        "1.4",
        "cryptographic functions",

@@ -49,7 +49,9 @@ void Estimator::add_table(const FromItem& item) {
     size = {row_count, static_cast<double>(statistics->get_average_row_size()),
             std::max(row_count, kSmallRowCount), true};
   } else {
-    size = inputs_ != nullptr && inputs_->can_have_statistics() ? kUnanalyzedSize : kUnknownSize;
+    size = inputs_ != nullptr && inputs_->can_have_statistics() && !table.is_temporary()
+               ? kUnanalyzedSize
+               : kUnknownSize;
   }
   for (const catalog::Column& column : table.columns) {
     columns_[item.variables.first + column.number - 1] = {

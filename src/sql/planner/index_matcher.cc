@@ -107,16 +107,25 @@ std::optional<KeyCondition> IndexMatcher::match_containment(const Expression& co
                                                             const VariableSet& variables) const {
   const std::string_view name =
       condition.kind == ExpressionKind::kCall ? condition.function->name : std::string_view();
-  const bool is_key_test = name == "?" && index_.method == catalog::IndexMethod::kGin;
-  if (name != "@>" && name != "<@" && !is_key_test) {
-    return std::nullopt;
+  using enum catalog::IndexMethod;
+  static constexpr std::tuple<catalog::IndexMethod, std::string_view, KeyTest> kOperators[] = {
+      {kGin, "@>", KeyTest::kContains},
+      {kGin, "<@", KeyTest::kContains},
+      {kGin, "?", KeyTest::kHasKey},
+      {kGinPaths, "@>", KeyTest::kContains},
+      {kGinPaths, "<@", KeyTest::kContains},
+      {kGinTrigrams, "~~", KeyTest::kMatches},
+      {kGinTrigrams, "~~*", KeyTest::kMatchesIgnoringCase}};
+  for (const auto& [method, symbol, test] : kOperators) {
+    if (method == index_.method && symbol == name) {
+      const Expression& operand = condition.arguments[name == "<@" ? 1 : 0];
+      const Expression& value = condition.arguments[name == "<@" ? 0 : 1];
+      if (is_key(operand, keys_[0]) && !Usage(value).reads_any(variables)) {
+        return KeyCondition{test, &operand, &value};
+      }
+    }
   }
-  const Expression& operand = condition.arguments[name == "<@" ? 1 : 0];
-  const Expression& value = condition.arguments[name == "<@" ? 0 : 1];
-  return is_key(operand, keys_[0]) && !Usage(value).reads_any(variables)
-             ? std::optional(KeyCondition{is_key_test ? KeyTest::kHasKey : KeyTest::kContains,
-                                          &operand, &value})
-             : std::nullopt;
+  return std::nullopt;
 }
 
 OrderMatch IndexMatcher::match_order(const Order& order,

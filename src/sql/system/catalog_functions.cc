@@ -2,6 +2,7 @@
 #include <absl/strings/str_join.h>
 
 #include "sql/binder/deparse.h"
+#include "sql/functions/extensions.h"
 #include "sql/functions/object_names.h"
 #include "sql/functions/registry.h"
 #include "sql/system/column_index.h"
@@ -56,6 +57,18 @@ std::string_view get_method_name(const catalog::Index& index) {
   return index.is_inverted()                           ? "gin"
          : index.method == catalog::IndexMethod::kHash ? "hash"
                                                        : "btree";
+}
+
+// Returns what follows a key. It is empty for the default class.
+std::string format_operator_class(const catalog::Index& index, const BindEnvironment& environment) {
+  if (index.method != catalog::IndexMethod::kGinTrigrams) {
+    return index.method == catalog::IndexMethod::kGinPaths ? " jsonb_path_ops" : "";
+  }
+  const std::string& schema_name =
+      find_installed_extension(environment.catalog, "pg_trgm").schema->name;
+  return std::ranges::count(environment.search_path, schema_name) > 0
+             ? " gin_trgm_ops"
+             : fmt::format(" {}.gin_trgm_ops", quote_identifier(schema_name));
 }
 
 std::string format_exclusion(const catalog::Table& table, const catalog::Index& index,
@@ -123,12 +136,28 @@ Value find_not_null_definition(const catalog::Catalog& catalog, Oid oid) {
   return make_nullable(column.is_not_null, "NOT NULL " + quote_identifier(column.name));
 }
 
+Value find_domain_check_definition(const FunctionCall& call) {
+  for (const auto& [oid, domain] : get_session_catalog(call.session).get_domains()) {
+    if (const auto check = std::ranges::find(domain->checks, get_oid_argument(call),
+                                             &catalog::CheckConstraint::oid);
+        check != domain->checks.end()) {
+      const catalog::Table table = domain->make_value_table();
+      return Value::from_text(
+          fmt::format("CHECK ({})",
+                      display_expressions(check->expression, &table, read_display_options(call))));
+    }
+  }
+  return {};
+}
+
 Value get_constraint_definition(const FunctionCall& call) {
   const Oid oid = get_oid_argument(call);
   const auto [table, index, sequence] =
       get_session_catalog(call.session).find_constraint_owner(oid);
   if (table == nullptr) {
-    return find_not_null_definition(get_session_catalog(call.session), oid);
+    const Value definition = find_domain_check_definition(call);
+    return definition.is_null() ? find_not_null_definition(get_session_catalog(call.session), oid)
+                                : definition;
   }
   if (index != nullptr && index->is_exclusion) {
     return Value::from_text(format_exclusion(*table, *index, read_display_options(call)));
@@ -253,7 +282,7 @@ std::string format_index_definition(const catalog::Table& table, const catalog::
   std::vector<std::string> keys;
   for (size_t position = 0; position < index.columns.size(); ++position) {
     keys.push_back(format_index_key(table, index, position, options) +
-                   (index.method == catalog::IndexMethod::kGinPaths ? " jsonb_path_ops" : "") +
+                   format_operator_class(index, options.environment) +
                    deparse_order(index.get_order(position)));
   }
   return fmt::format(

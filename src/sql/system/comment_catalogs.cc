@@ -21,7 +21,8 @@ Oid find_object_class(const Catalog& catalog, const catalog::Comment& comment) {
   if (const catalog::Table* table = catalog.find_constraint_owner(oid).table) {
     return table->find_trigger(oid) != nullptr ? kTriggerCatalogOid : kConstraintCatalogOid;
   }
-  if (catalog.find_enum(oid) != nullptr || types::is_row_type(oid)) {
+  if (catalog.find_enum(oid) != nullptr || catalog.find_domain(oid) != nullptr ||
+      types::is_row_type(oid)) {
     return kTypeCatalogOid;
   }
   if (catalog.find_routine(oid) != nullptr) {

@@ -33,6 +33,9 @@ class DependencyWriter {
     for (const auto& [oid, type] : iterate_with_yields(catalog_.get_enums())) {
       add_row({kTypeCatalogOid, oid}, {kNamespaceCatalogOid, type->schema_oid});
     }
+    for (const auto& [oid, domain] : iterate_with_yields(catalog_.get_domains())) {
+      add_row({kTypeCatalogOid, oid}, {kNamespaceCatalogOid, domain->schema_oid});
+    }
     std::ranges::for_each(iterate_with_yields(list_visible_row_types(catalog_)),
                           [this](Oid type) { add_row_type(type); });
     for (const auto& [oid, routine] : iterate_with_yields(catalog_.list_routines())) {
@@ -163,7 +166,8 @@ class DependencyWriter {
         continue;
       }
       const Address address{kClassCatalogOid, table.oid, column.number};
-      add_type_reference(address, column.type.oid);
+      add_type_reference(address,
+                         column.domain_oid != kInvalidOid ? column.domain_oid : column.type.oid);
       if (const auto text = find_visible_default(column, options_.environment)) {
         const Address default_address{kDefaultCatalogOid, first_oid + column.number - 1};
         add_row(default_address, address, column.is_generated() ? kInternal : kAutomatic);

@@ -43,6 +43,25 @@ void add_type_rows(const Catalog& catalog, RowBuilder& rows) {
                             {"typtype", type_oid == oid ? 'e' : 'b'}});
     }
   }
+  for (const auto& [oid, domain] : iterate_with_yields(catalog.get_domains())) {
+    const catalog::Column& value = domain->value;
+    add_type_row(types::get_type_info(value.type.oid), rows);
+    rows.update_last_row({{"oid", oid},
+                          {"typname", domain->name},
+                          {"typnamespace", domain->schema_oid},
+                          {"typowner", get_owner_oid(catalog, oid)},
+                          {"typtype", 'd'},
+                          {"typispreferred", false},
+                          {"typelem", kInvalidOid},
+                          {"typarray", kInvalidOid},
+                          {"typnotnull", value.is_not_null},
+                          {"typbasetype", value.type.oid},
+                          {"typtypmod", value.type.typmod}});
+    if (const auto text =
+            display_default(value, make_display_options(catalog, rows.get_session()))) {
+      rows.update_last_row({{"typdefault", *text}, {"typdefaultbin", *text}});
+    }
+  }
   for (const Oid oid : iterate_with_yields(list_visible_row_types(catalog))) {
     for (const Oid type_oid : {oid, types::get_array_type(oid)}) {
       add_type_row(catalog.get_type_info(type_oid), rows);
@@ -176,7 +195,7 @@ void add_global_catalogs(VirtualTableRegistry& registry) {
            "typrelid:oid=0 typelem:oid typarray:oid typinput:regproc typoutput:regproc "
            "typreceive:regproc typsend:regproc typstorage:char "
            "typnotnull:bool=f typbasetype:oid=0 typtypmod:int4=-1 typndims:int4=0 typcollation:oid "
-           "typdefault:text typacl:_text",
+           "typdefault:text typdefaultbin:pg_node_tree typacl:_text",
            add_type_rows},
           {"pg_am", 2601, "oid:oid amname:name amhandler:regproc=0 amtype:char",
            add_access_method_rows},

@@ -51,7 +51,9 @@ void add_schema_rows(const Catalog& catalog, RowBuilder& rows) {
 void add_table_rows(const Catalog& catalog, RowBuilder& rows) {
   for (const auto& [oid, table] : list_visible_tables(rows)) {
     add_table_row(catalog, *table, rows);
-    rows.update_last_row({{"table_type", table->is_view() ? "VIEW" : "BASE TABLE"}});
+    rows.update_last_row({{"table_type", table->is_view()        ? "VIEW"
+                                         : table->is_temporary() ? "LOCAL TEMPORARY"
+                                                                 : "BASE TABLE"}});
   }
 }
 
@@ -131,6 +133,10 @@ void add_column_rows(const Catalog& catalog, RowBuilder& rows) {
             {{"collation_name", types::kCollations[static_cast<int>(column.collation)].name}});
       }
       assign_type_limits(column.type, rows);
+      if (const catalog::Domain* domain = catalog.find_domain(column.domain_oid)) {
+        rows.update_last_row({{"domain_schema", catalog.find_schema(domain->schema_oid)->name},
+                              {"domain_name", domain->name}});
+      }
       if (const catalog::Enum* definition = catalog.find_enum(types::get_scalar_type(type.oid))) {
         rows.update_last_row({{"data_type", definition->oid == type.oid ? "USER-DEFINED" : "ARRAY"},
                               {"udt_schema", catalog.find_schema(definition->schema_oid)->name}});
@@ -308,7 +314,7 @@ void add_information_schema(VirtualTableRegistry& registry) {
            "is_generated:varchar=NEVER generation_expression:varchar datetime_precision:int4 "
            "character_set_name:name collation_name:name identity_generation:varchar "
            "identity_start:varchar identity_increment:varchar identity_maximum:varchar "
-           "identity_minimum:varchar identity_cycle:varchar=NO",
+           "identity_minimum:varchar identity_cycle:varchar=NO domain_schema:name domain_name:name",
            add_column_rows},
           {"table_constraints", kInvalidOid,
            "constraint_catalog:name constraint_schema:name constraint_name:name table_catalog:name "

@@ -11,13 +11,21 @@ namespace {
 
 Oid get_oid(const types::Value& value) { return static_cast<Oid>(value.get_integer()); }
 
-void hide_replacements(catalog::TablePtr& table) {
+void hide_internal_parts(catalog::TablePtr& table, const catalog::Catalog& catalog) {
   const auto is_replacement = [](const auto& object) { return object.replaced_oid != kInvalidOid; };
   if (std::ranges::any_of(table->indexes, is_replacement) ||
-      std::ranges::any_of(table->checks, is_replacement)) {
+      std::ranges::any_of(table->checks, is_replacement) ||
+      std::ranges::any_of(table->columns, &catalog::Column::domain_oid)) {
     auto copy = std::make_shared<catalog::Table>(*table);
     std::erase_if(copy->indexes, is_replacement);
     std::erase_if(copy->checks, is_replacement);
+    std::erase_if(copy->checks, std::mem_fn(&catalog::CheckConstraint::is_of_domain));
+    for (catalog::Column& column : copy->columns) {
+      if (const catalog::Domain* domain = catalog.find_domain(column.domain_oid);
+          domain != nullptr && column.default_expression == domain->value.default_expression) {
+        column.default_expression.clear();
+      }
+    }
     table = std::move(copy);
   }
 }
@@ -88,7 +96,7 @@ std::vector<std::pair<Oid, catalog::TablePtr>> RelationSelection::list_tables() 
                 [&](const auto& entry) { return !selects_schema(entry.second->schema_oid); });
   for (auto& [oid, table] : tables) {
     runtime::yield_if_due();
-    hide_replacements(table);
+    hide_internal_parts(table, catalog_);
   }
   return tables;
 }

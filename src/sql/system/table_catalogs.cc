@@ -73,7 +73,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
       continue;
     }
     const auto indexes = table->list_indexes();
-    const char persistence = table->is_unlogged ? 'u' : 'p';
+    const char persistence = table->is_temporary() ? 't' : table->is_unlogged ? 'u' : 'p';
     rows.update_last_row({{"relam", kHeapMethodOid},
                           {"relfilenode", table->storage_id},
                           {"relhasindex", !indexes.empty()},
@@ -106,9 +106,18 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
     add_class(*sequence, sequence->schema_oid, 'S', 0);
     if (const catalog::Table* owner = catalog.find_table(sequence->owner_table_oid);
         owner != nullptr && owner->is_unlogged) {
-      rows.update_last_row({{"relpersistence", 'u'}});
+      rows.update_last_row({{"relpersistence", owner->is_temporary() ? 't' : 'u'}});
     }
   }
+}
+
+// False if Column::is_not_null only repeats the constraint of the column's domain.
+bool has_own_not_null(const Catalog& catalog, const catalog::Table& table,
+                      const catalog::Column& column) {
+  const catalog::Domain* domain = catalog.find_domain(column.domain_oid);
+  return column.is_not_null &&
+         (domain == nullptr || !domain->value.is_not_null ||
+          (table.primary_key && std::ranges::count(table.primary_key->columns, column.number) > 0));
 }
 
 void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
@@ -158,7 +167,7 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
             {{"attcollation", types::kCollations[static_cast<int>(column.collation)].oid}});
       }
       rows.update_last_row(
-          {{"attnotnull", column.is_not_null},
+          {{"attnotnull", has_own_not_null(catalog, *table, column)},
            {"atthasdef", find_visible_default(column, options.environment).has_value()},
            {"attidentity", column.identity},
            {"attislocal", !table->partition_bound},
@@ -166,6 +175,9 @@ void add_attribute_rows(const Catalog& catalog, RowBuilder& rows) {
            {"attgenerated", column.is_generated() ? 's' : '\0'},
            {"attisdropped", column.is_dropped},
            {"atttypid", column.is_dropped ? kInvalidOid : column.type.oid}});
+      if (column.domain_oid != kInvalidOid) {
+        rows.update_last_row({{"atttypid", column.domain_oid}, {"atttypmod", types::kNoTypmod}});
+      }
       if (const types::Value& value = missing_values[column.number - 1];
           !value.is_null() && !column.is_dropped) {
         const std::vector texts{types::format_text(value, column.type.oid, options.format_options)};
@@ -287,9 +299,15 @@ void add_constraint_rows(const Catalog& catalog, RowBuilder& rows) {
       assign_constraint_inheritance(check.inherited_oid, /*has_parent_id=*/false, rows);
     }
   }
+  for (const auto& [oid, domain] : iterate_with_yields(catalog.get_domains())) {
+    for (const catalog::CheckConstraint& check : domain->checks) {
+      add_constraint({.schema_oid = domain->schema_oid}, check.oid, check, 'c');
+      rows.update_last_row({{"contypid", oid}, {"conkey", types::Value()}});
+    }
+  }
   visit_column_oids(catalog, rows, [&](const catalog::Table& table, Oid first_oid) {
     for (const catalog::Column& column : table.columns) {
-      if (column.is_not_null && !column.is_dropped) {
+      if (has_own_not_null(catalog, table, column) && !column.is_dropped) {
         // pg_dump omits exactly this name, so it is not truncated.
         const catalog::CheckConstraint constraint{
             .name = fmt::format("{}_{}_not_null", table.name, column.name),

@@ -6,6 +6,7 @@
 #include "transaction/overlay.h"
 #include "transaction/primary_state.h"
 #include "transaction/reservation_set.h"
+#include "transaction/temporary_tables.h"
 #include "transaction/value/value_source.h"
 
 namespace walshift::transaction {
@@ -46,6 +47,13 @@ std::optional<LockedKey> KeyLocker::try_lock_key(std::string_view key, bool shou
   const Oid table_oid = find_table_oid(*visibility_.get_committed_catalog(), key);
   if (table_oid == kInvalidOid) {
     LockedKey locked{write_state.copy_bytes(key)};
+    if (const TemporaryTables* tables = context_.find_temporary_tables()) {
+      if (tables->read_value(key, SIZE_MAX, write_state.get_value_buffer())) {
+        locked.value = write_state.copy_bytes(write_state.get_value_buffer());
+      }
+      locked.is_written_by_statement =
+          tables->has_later_write(key, visibility_.get_view().temporary_write_count);
+    }
     if (context_.is_storage_loaded(get_storage_id(key)) &&
         context_.get_database().read_newest_value(key, write_state.get_value_buffer())) {
       locked.value = write_state.copy_bytes(write_state.get_value_buffer());

@@ -8,6 +8,7 @@
 #include "transaction/overlay.h"
 #include "transaction/primary_state.h"
 #include "transaction/reservation_set.h"
+#include "transaction/temporary_tables.h"
 #include "transaction/value/value_source.h"
 
 namespace walshift::transaction {
@@ -18,6 +19,7 @@ struct ReadSource {
   const Database& database;
   const StatementView& view;
   WriteState* write_state;  // Null only if view.write_count is 0.
+  const TemporaryTables* temporary_tables;
   mutable std::shared_ptr<const StoredValueSource> value_source;  // Created on first use.
 
   // Each call must pass the same table.
@@ -41,7 +43,7 @@ struct ReadSource {
                              ? nullptr
                              : write_state->get_write_set().find_write(key, view.write_count);
     std::string buffer;
-    if (write != nullptr ? !write->value : !read_stored_row(key, buffer)) {
+    if (write != nullptr ? !write->value : !read_stored_row(table, key, buffer)) {
       return false;
     }
     decode_row(table, write != nullptr ? *write->value : buffer, values, unused_columns);
@@ -62,7 +64,10 @@ struct ReadSource {
     }
   }
 
-  bool read_stored_row(std::string_view key, std::string& row) const {
+  bool read_stored_row(const catalog::Table& table, std::string_view key, std::string& row) const {
+    if (table.is_temporary()) [[unlikely]] {
+      return temporary_tables->read_value(key, view.temporary_write_count, row);
+    }
     // The store caches the newest version, which is usually the snapshot's.
     const std::optional<Lsn> lsn = database.read_newest_value(key, row);
     return (lsn && view.snapshot->includes_version(*lsn)) ||
@@ -79,7 +84,7 @@ class MergingScan final : public Scan {
   MergingScan(const ReadSource& source, const catalog::Table& table, const ScanRange& range,
               storage::KeyRange key_range, std::shared_ptr<storage::CacheFillCounter> fill_counter)
       : view_(source.view),
-        source_{source.database, view_, source.write_state},
+        source_{source.database, view_, source.write_state, source.temporary_tables},
         table_(table),
         secondary_index_(range.index != nullptr && !is_primary_key(*range.index) ? range.index
                                                                                  : nullptr),
@@ -156,6 +161,10 @@ class MergingScan final : public Scan {
  private:
   std::unique_ptr<storage::Iterator> open_stored_range(const storage::KeyRange& range,
                                                        storage::Direction direction) const {
+    if (table_.is_temporary()) {
+      return source_.temporary_tables->create_iterator(range, direction,
+                                                       view_.temporary_write_count);
+    }
     return create_iterator(source_.database.get_store(), *view_.snapshot, range, direction,
                            fill_counter_.get());
   }
@@ -236,32 +245,36 @@ std::unique_ptr<Scan> create_scan(const ReadSource& source, const catalog::Table
 bool RowReader::read_row(const catalog::Table& table, std::string_view key, RowValues& values,
                          types::ColumnMask unused_columns) {
   const StatementView& view = visibility_.prepare_read();
-  return ReadSource{context_.get_database(), view, context_.find_write_state()}.read_row(
-      table, key, values, unused_columns);
+  return ReadSource{context_.get_database(), view, context_.find_write_state(),
+                    context_.find_temporary_tables()}
+      .read_row(table, key, values, unused_columns);
 }
 
 std::unique_ptr<Scan> RowReader::open_scan(const catalog::Table& table, const ScanRange& range) {
-  return create_scan(
-      ReadSource{context_.get_database(), visibility_.prepare_read(), context_.find_write_state()},
-      table, range);
+  return create_scan(ReadSource{context_.get_database(), visibility_.prepare_read(),
+                                context_.find_write_state(), context_.find_temporary_tables()},
+                     table, range);
 }
 
 std::unique_ptr<Scan> RowReader::open_latest_scan(const catalog::Table& table,
                                                   const ScanRange& range) {
   visibility_.wait_for_dependencies();  // An own write can refer to their external values.
   const StatementView view{context_.get_database().get_snapshot(),
-                           context_.get_write_state().get_write_set().get_write_count()};
+                           context_.get_write_state().get_write_set().get_write_count(),
+                           kInvalidLsn, context_.get_temporary_write_count()};
   context_.get_primary_state().check_not_superseded(view.snapshot->lsn);
-  return create_scan(ReadSource{context_.get_database(), view, context_.find_write_state()}, table,
-                     range);
+  return create_scan(ReadSource{context_.get_database(), view, context_.find_write_state(),
+                                context_.find_temporary_tables()},
+                     table, range);
 }
 
 std::unique_ptr<Scan> RowReader::open_snapshot_scan(const catalog::Table& table,
                                                     SnapshotPtr snapshot,
                                                     const ScanRange& range) const {
   const StatementView view{std::move(snapshot)};
-  return create_scan(ReadSource{context_.get_database(), view, /*write_state=*/nullptr}, table,
-                     range);
+  return create_scan(ReadSource{context_.get_database(), view, /*write_state=*/nullptr,
+                                context_.find_temporary_tables()},
+                     table, range);
 }
 
 bool RowReader::has_latest_key(const catalog::Table& table, const catalog::Index& index,

@@ -7,6 +7,7 @@
 #include "transaction/overlay.h"
 #include "transaction/primary_state.h"
 #include "transaction/reservation_set.h"
+#include "transaction/temporary_tables.h"
 #include "transaction/value/row_encoder.h"
 
 namespace walshift::transaction {
@@ -25,6 +26,13 @@ bool changes_index_columns(const catalog::Index& index, const RowValues& old_val
 
 }  // namespace
 
+inline void RowWriter::add_write(const Write& write) {
+  if (TemporaryTables* tables = context_.find_temporary_tables();
+      tables == nullptr || !tables->try_add_write(write)) [[likely]] {
+    context_.get_write_state().get_write_set().add_write(write);
+  }
+}
+
 // Returns false for a duplicate. Only a unique key needs a lock; the row's lock covers the others.
 bool RowWriter::add_index_entry(const IndexEntry& entry) {
   if (entry.key.empty()) {
@@ -36,7 +44,7 @@ bool RowWriter::add_index_entry(const IndexEntry& entry) {
   if (locked.value) {
     return false;
   }
-  write_state.get_write_set().add_write(
+  add_write(
       {.type = EntryType::kPut, .key = locked.key, .value = write_state.copy_bytes(entry.value)});
   return true;
 }
@@ -46,9 +54,9 @@ bool RowWriter::try_log_entry(const catalog::Index& index, const IndexEntry& ent
   if (index.is_loading() && !entry.key.empty()) [[unlikely]] {
     const IndexEntry logged = make_log_entry(index, entry);
     WriteState& write_state = context_.get_write_state();
-    write_state.get_write_set().add_write({.type = EntryType::kPut,
-                                           .key = write_state.copy_bytes(logged.key),
-                                           .value = write_state.copy_bytes(logged.value)});
+    add_write({.type = EntryType::kPut,
+               .key = write_state.copy_bytes(logged.key),
+               .value = write_state.copy_bytes(logged.value)});
   }
   return index.is_loading();
 }
@@ -77,8 +85,7 @@ void RowWriter::remove_index_entry(const catalog::Index& index, const IndexEntry
   if (locked.value != entry.value) {
     return;  // An invalid index can lack the row, or have its duplicate.
   }
-  context_.get_write_state().get_write_set().add_write(
-      {.type = EntryType::kErase, .key = locked.key, .old_value = locked.value});
+  add_write({.type = EntryType::kErase, .key = locked.key, .old_value = locked.value});
 }
 
 // If the key of `row` cannot be computed, scans a valid `index` for the entry, which no pending
@@ -145,9 +152,8 @@ void RowWriter::add_row(const catalog::Table& table, const RowValues& values,
     throw_unique_violation(*visibility_.get_catalog(), evaluator, table, table.primary_key.value(),
                            values, is_rewrite);
   }
-  context_.get_write_state().get_write_set().add_write(
-      {is_rewrite ? EntryType::kPut : EntryType::kInsert, table.oid, locked.key,
-       RowEncoder(context_, table).encode_row(values)});
+  add_write({is_rewrite ? EntryType::kPut : EntryType::kInsert, table.oid, locked.key,
+             RowEncoder(context_, table).encode_row(values)});
   for (const catalog::Index& index : table.indexes) {
     if (index.is_inverted()) [[unlikely]] {
       replace_tokens(table, index, /*old_row=*/nullptr, locked.key, &values);
@@ -169,8 +175,7 @@ bool RowWriter::add_encoded_row(const catalog::Table& table, std::string_view ke
   WriteState& write_state = context_.get_write_state();
   const LockedKey locked = keys_.lock_new_key(key);
   if (!locked.value) {
-    write_state.get_write_set().add_write(
-        {EntryType::kInsert, table.oid, locked.key, write_state.copy_bytes(row)});
+    add_write({EntryType::kInsert, table.oid, locked.key, write_state.copy_bytes(row)});
   }
   return !locked.value;
 }
@@ -192,6 +197,13 @@ LockedKey RowWriter::prepare_row_write(const catalog::Table& table, const Locked
   if (const WriteSet& writes = write_state.get_write_set();
       writes.get_write_count() > row.write_count) [[unlikely]] {
     if (const Write* write = writes.find_write(row.key); write && write->index >= row.write_count) {
+      throw_triggered_change();
+    }
+  }
+  if (table.is_temporary()) [[unlikely]] {
+    std::string& value = write_state.get_value_buffer();
+    if (!context_.find_temporary_tables()->read_value(row.key, SIZE_MAX, value) ||
+        value != row.encoded_row) {
       throw_triggered_change();
     }
   }
@@ -224,7 +236,6 @@ LockedKey RowWriter::write_reservations(const catalog::Table& table, LockedKey s
 // Returns the new encoded row.
 std::string_view RowWriter::write_update(const catalog::Table& table, const LockedKey& old,
                                          const LockedRow& row, const RowValues& new_values) {
-  WriteSet& write_set = context_.get_write_state().get_write_set();
   const std::string_view new_row =
       RowEncoder(context_, table).encode_row(new_values, *old.value, row.values);
   const std::string new_key = table.primary_key
@@ -239,7 +250,7 @@ std::string_view RowWriter::write_update(const catalog::Table& table, const Lock
         std::ranges::any_of(table.indexes, has_changed_image)) {
       keys_.lock_key(row.key, RowLockMode::kUpdate);
     }
-    write_set.add_write({EntryType::kUpdate, table.oid, old.key, new_row, old.value});
+    add_write({EntryType::kUpdate, table.oid, old.key, new_row, old.value});
   } else {
     check_key_size(new_key, {row.key});
     visibility_.reveal_commit(row.dependency_lsn);  // Later statements can test for the new key.
@@ -249,8 +260,8 @@ std::string_view RowWriter::write_update(const catalog::Table& table, const Lock
       throw_unique_violation(*visibility_.get_catalog(), context_.get_options().index_evaluator,
                              table, *table.primary_key, new_values);
     }
-    write_set.add_write({.type = EntryType::kErase, .key = old.key, .old_value = old.value});
-    write_set.add_write({EntryType::kKeyUpdate, table.oid, locked.key, new_row, old.value});
+    add_write({.type = EntryType::kErase, .key = old.key, .old_value = old.value});
+    add_write({EntryType::kKeyUpdate, table.oid, locked.key, new_row, old.value});
   }
   for (const catalog::Index& index : table.indexes) {
     if (new_key != row.key || changes_index_columns(index, row.values, new_values)) {
@@ -330,8 +341,7 @@ void RowWriter::delete_row(const catalog::Table& table, const LockedRow& row, bo
   }
   const LockedKey old = prepare_row_write(table, row);
   RowEncoder(context_, table).retire_values(*old.value);
-  context_.get_write_state().get_write_set().add_write(
-      {EntryType::kDelete, table.oid, old.key, std::nullopt, old.value, 0, is_move});
+  add_write({EntryType::kDelete, table.oid, old.key, std::nullopt, old.value, 0, is_move});
   for (const catalog::Index& index : table.indexes) {
     if (index.is_inverted()) [[unlikely]] {
       replace_tokens(table, index, &row, {}, /*new_values=*/nullptr);

@@ -6,6 +6,8 @@
 
 namespace walshift::transaction {
 
+struct Write;
+
 struct IndexEntry;
 
 // Adds rows with their index entries, and logical messages, to the transaction's write set.
@@ -47,6 +49,7 @@ class RowWriter {
   LockedKey write_reservations(const catalog::Table& table, LockedKey stored);
 
  private:
+  void add_write(const Write& write);
   LockedKey prepare_row_write(const catalog::Table& table, const LockedRow& row);
   std::string_view write_update(const catalog::Table& table, const LockedKey& old,
                                 const LockedRow& row, const RowValues& new_values);

@@ -8,6 +8,7 @@
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
 #include "transaction/primary_state.h"
+#include "transaction/temporary_tables.h"
 
 namespace walshift::transaction {
 
@@ -24,6 +25,17 @@ Oid SchemaWriter::allocate_oid() {
 
 void SchemaWriter::change_catalog(std::span<const catalog::Change> changes) {
   prepare_change("a schema change");
+  // A statement changes one object per call.
+  if (changes.size() == 1 &&
+      TemporaryTables::is_temporary_change(changes[0], *visibility_.get_catalog())) {
+    context_.get_write_state();  // Without it, rollback_to_savepoint keeps catalog changes.
+    std::shared_ptr<TemporaryTables>& tables = context_.get_options().temporary_tables;
+    if (tables == nullptr) {
+      tables = std::make_shared<TemporaryTables>();
+    }
+    tables->register_change(changes[0]);
+    return visibility_.add_catalog_changes(changes);
+  }
   std::string encoded;
   ByteWriter writer(encoded);
   catalog::encode_changes(changes, context_.get_database().get_cluster_version(), writer);
@@ -57,6 +69,9 @@ void SchemaWriter::check_table_unchanged(const catalog::Table& table) {
 void SchemaWriter::build_index(const catalog::Table& table, const catalog::Index& index,
                                BuildProgress& progress) {
   prepare_change("CREATE INDEX");
+  if (table.is_temporary()) {
+    context_.find_temporary_tables()->register_storage(index.storage_id);
+  }
   // Later statements read the new index together with the snapshot's rows.
   if (visibility_.is_snapshot_fixed()) {
     check_table_unchanged(table);
@@ -233,6 +248,9 @@ bool SchemaWriter::verify_index(const catalog::Table& table, const catalog::Inde
 void SchemaWriter::rewrite_table(const TableRewrite& rewrite) {
   prepare_change("ALTER TABLE");
   const auto& [old_table, new_table, convert_row, keeps_row_order] = rewrite;
+  if (new_table.is_temporary()) {
+    context_.find_temporary_tables()->register_storage(new_table);
+  }
   if (!visibility_.is_snapshot_fixed() && IndexLoader::is_worthwhile(context_, old_table)) {
     return TableLoader(context_, visibility_, reader_, rewrite).load_table();
   }
@@ -245,6 +263,7 @@ void SchemaWriter::rewrite_table(const TableRewrite& rewrite) {
   }
   StatementView view = visibility_.get_view();
   view.write_count = context_.get_write_state().get_write_set().get_write_count();
+  view.temporary_write_count = context_.get_temporary_write_count();
   visibility_.restore_view(std::move(view));
 }
 

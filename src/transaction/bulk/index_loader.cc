@@ -66,7 +66,7 @@ IndexLoader::IndexLoader(TransactionContext& context, Visibility& visibility, Ro
 
 bool IndexLoader::is_worthwhile(TransactionContext& context, const catalog::Table& table) {
   Database& database = context.get_database();
-  return database.get_cluster_version() >= kFormatVersion4 &&
+  return database.get_cluster_version() >= kFormatVersion4 && !table.is_temporary() &&
          (database.estimate_storage_size(table.storage_id) >=
               std::min(kMinTableSize, database.get_spill_directory().get_threshold_size()) ||
           std::ranges::any_of(database.get_snapshot()->overlays,

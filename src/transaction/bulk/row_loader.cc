@@ -26,7 +26,7 @@ bool RowLoader::can_load_table(Transaction& transaction, const catalog::Table& t
                                          evaluator->create_worker_evaluator(table, index)));
   };
   return transaction.get_database().get_cluster_version() >= kFormatVersion4 &&
-         std::ranges::all_of(table.indexes, can_load_index);
+         !table.is_temporary() && std::ranges::all_of(table.indexes, can_load_index);
 }
 
 RowLoader::RowLoader(Transaction& transaction, const catalog::Table& table, size_t batch_count,

@@ -101,7 +101,7 @@ std::string_view RowEncoder::encode_wide_row(const types::Row& values,
 
 // Each update reads the primary key. Escrow reads a numeric under a mutex, where it cannot wait.
 bool RowEncoder::can_store_externally(types::AttributeNumber number) const {
-  return table_.get_column(number).type.oid != types::kNumeric &&
+  return !table_.is_temporary() && table_.get_column(number).type.oid != types::kNumeric &&
          !(table_.primary_key && std::ranges::count(table_.primary_key->columns, number) > 0);
 }
 

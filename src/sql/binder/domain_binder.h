@@ -1,0 +1,18 @@
+#pragma once
+
+#include "sql/binder/scope.h"
+
+// A domain exists only for the binder and for DDL: its values have the base type.
+namespace walshift::sql {
+
+// Returns the domain that a TypeName node names without array bounds or modifiers, or nullptr.
+const catalog::Domain* find_named_domain(const Node& type_name, const BindEnvironment& environment);
+
+// Returns the type that stands for `domain` where nothing tests values. Throws 0A000 if the domain
+// has constraints.
+types::Type get_alias_type(const catalog::Domain& domain, bool is_array);
+
+// Converts `value` to the base type, and raises 23502 or 23514 where it violates `domain`.
+Expression make_domain_cast(Expression value, const catalog::Domain& domain, Scope& scope);
+
+}  // namespace walshift::sql

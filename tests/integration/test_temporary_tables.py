@@ -1,0 +1,74 @@
+"""Temporary tables belong to one session. sql_cases/temporary_tables.sql has their SQL."""
+
+import psycopg
+import pytest
+
+from harness.gateway import start_gateway
+from tests.integration.slot_support import capture_sql_state
+
+CREATE_TABLE = "CREATE TEMP TABLE scratch (id serial PRIMARY KEY, body text)"
+
+
+def test_sessions_have_separate_tables_outside_the_wal(node):
+    with node.connect() as first, node.connect() as second:
+        first.execute(f"BEGIN; {CREATE_TABLE}; COMMIT; BEGIN; INSERT INTO scratch DEFAULT VALUES")
+        assert capture_sql_state(second, "TABLE scratch") == "42P01"
+        second.execute(CREATE_TABLE)
+        (start_lsn,) = second.execute("SELECT pg_current_wal_lsn()").fetchone()
+        # The size exceeds the spill threshold.
+        second.execute("INSERT INTO scratch (body)"
+                       " SELECT repeat('x', 3000) FROM generate_series(1, 10000)")
+        with second.cursor().copy("COPY scratch (body) FROM STDIN") as copy:
+            copy.write("row\n" * 40000)
+        assert node.execute("SELECT pg_current_wal_lsn() - %s < 1000", [start_lsn]) == [(True,)]
+        for session, row_count in (first, 1), (second, 50000):
+            assert session.execute("SELECT count(*), max(id) FROM scratch").fetchone() == (
+                row_count, row_count)
+
+
+def test_memory_is_limited_and_returned(start_cluster):
+    node = start_cluster(1, {"memory_budget": "128MB"}).nodes[0]
+    insert = "INSERT INTO scratch (body) SELECT repeat('x', 4000) FROM generate_series(1, {})"
+    with node.connect() as session:
+        session.execute(CREATE_TABLE)
+        assert capture_sql_state(session, insert.format(100000)) == "53200"
+        for removal in ["DELETE FROM scratch", "TRUNCATE scratch",
+                        f"DROP TABLE scratch; {CREATE_TABLE}"] * 2:
+            session.execute(insert.format(6000))
+            session.execute(removal)
+
+
+@pytest.mark.parametrize("statement", [
+    "CREATE VIEW other AS TABLE scratch",
+    "CREATE TEMP TABLE other (id int REFERENCES scratch)",
+    "CREATE TEMP TABLE other (id int) PARTITION BY HASH (id)",
+    "CREATE TYPE pg_temp.other AS ENUM ()",
+    "CREATE PUBLICATION other FOR TABLES IN SCHEMA pg_temp",
+])
+def test_unsupported_definition_is_refused(connection, statement):
+    connection.execute(CREATE_TABLE)
+    assert capture_sql_state(connection, statement) == "0A000"
+
+
+def test_table_is_dropped_when_another_session_renames_a_label(node):
+    node.execute("CREATE TYPE color AS ENUM ('red')")
+    with node.connect() as session:
+        session.execute("CREATE TEMP TABLE scratch AS SELECT 'red'::color AS value")
+        session.execute("ALTER TYPE color RENAME VALUE 'red' TO 'pink'")
+        node.execute("ALTER TYPE color ADD VALUE 'blue'")
+        assert session.execute("TABLE scratch").fetchall() == [("pink",)]
+        node.execute("ALTER TYPE color RENAME VALUE 'pink' TO 'red'")
+        assert capture_sql_state(session, "TABLE scratch") == "42P01"
+
+
+def test_session_moves_only_without_temporary_tables(shared_cluster):
+    with (start_gateway(shared_cluster) as gateway, gateway.connect() as pinned,
+          gateway.connect() as movable):
+        pinned.execute(CREATE_TABLE)
+        movable.execute(CREATE_TABLE)
+        movable.execute("DROP TABLE scratch")
+        movable.execute(f"{CREATE_TABLE} ON COMMIT DROP")
+        shared_cluster.switch_primary(shared_cluster.get_standbys()[0])
+        movable.execute(CREATE_TABLE)
+        with pytest.raises(psycopg.OperationalError, match="no longer the primary"):
+            pinned.execute("TABLE scratch")
