@@ -13,6 +13,7 @@ from tests.clients.programs import DIRECTORY, make_url
 JOB_COUNT = 20
 OPEN_JOB_QUERIES = {
     "graphile-worker": "SELECT count(*) FROM graphile_worker.jobs",
+    "pg-boss": "SELECT count(*) FROM pgboss.job WHERE name = 'ship' AND state < 'completed'",
 }
 
 

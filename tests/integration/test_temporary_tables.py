@@ -42,6 +42,8 @@ def test_memory_is_limited_and_returned(start_cluster):
     "CREATE VIEW other AS TABLE scratch",
     "CREATE TEMP TABLE other (id int REFERENCES scratch)",
     "CREATE TEMP TABLE other (id int) PARTITION BY HASH (id)",
+    "CREATE TABLE other (LIKE scratch) PARTITION BY HASH (id);"
+    "ALTER TABLE other ATTACH PARTITION scratch FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
     "CREATE TYPE pg_temp.other AS ENUM ()",
     "CREATE PUBLICATION other FOR TABLES IN SCHEMA pg_temp",
 ])

@@ -19,6 +19,12 @@ using catalog::RelationKind;
 
 inline constexpr std::optional<RelationKind> kAnyRelationKind;
 
+// The variables of a function, which the query of its CREATE TABLE AS can read.
+struct QueryParameters {
+  std::span<const Oid> oids;
+  const ParameterNames* names = nullptr;
+};
+
 // Name resolution, locking and catalog updates for one DDL statement. Not thread-safe.
 //
 // A change replaces a whole object, so a statement must hold a self-conflicting lock on an object
@@ -28,15 +34,17 @@ class Context {
  public:
   // The arguments must outlive the context.
   Context(SessionContext& session, const QueryStarter& start_query, bool is_write,
-          std::string_view statement_text)
+          std::string_view statement_text, QueryParameters query_parameters = {})
       : session_(session),
         start_query_(start_query),
         is_write_(is_write),
-        statement_text_(statement_text) {}
+        statement_text_(statement_text),
+        query_parameters_(query_parameters) {}
 
   SessionContext& get_session() const { return session_; }
   transaction::Transaction& get_transaction() const { return session_.get_transaction(); }
   std::string_view get_statement_text() const { return statement_text_; }
+  const QueryParameters& get_query_parameters() const { return query_parameters_; }
   // A statement that writes calls this first. See unicode_migration.h.
   void lock_character_rules();
   const catalog::Catalog& get_catalog();
@@ -116,6 +124,7 @@ class Context {
   const QueryStarter& start_query_;
   const bool is_write_;
   const std::string_view statement_text_;
+  const QueryParameters query_parameters_;
   std::vector<catalog::CatalogPtr> catalogs_;
   bool has_skipped_object_ = false;
   bool enables_unicode_rules_ = false;  // With the first change.

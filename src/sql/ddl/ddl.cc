@@ -147,7 +147,7 @@ const Handler* find_handler(const Node& statement) {
 bool is_ddl_statement(const Node& statement) { return find_handler(statement) != nullptr; }
 
 std::string execute_ddl(const Statement& statement, SessionContext& session,
-                        const QueryStarter& start_query) {
+                        const QueryStarter& start_query, std::span<const Oid> parameter_oids) {
   const Handler* handler = find_handler(*statement.root);
   WALSHIFT_CHECK(handler != nullptr);
   transaction::Transaction& transaction = session.get_transaction();
@@ -156,7 +156,8 @@ std::string execute_ddl(const Statement& statement, SessionContext& session,
     transaction.get_context().check_writable(handler->write_command);
   }
   transaction.begin_statement(is_write);
-  Context context(session, start_query, is_write, statement.text);
+  Context context(session, start_query, is_write, statement.text,
+                  {parameter_oids, statement.parameter_names.get()});
   if (is_write) {
     context.lock_character_rules();
   }

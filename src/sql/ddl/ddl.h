@@ -2,8 +2,10 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 
+#include "common/identifiers.h"
 #include "sql/cursor.h"
 
 namespace walshift::sql {
@@ -22,6 +24,6 @@ bool is_ddl_statement(const Node& statement);
 // Runs `statement` in the session's transaction and returns its command tag. Takes its own locks,
 // and throws 25006 if the statement writes and the transaction is read-only.
 std::string execute_ddl(const Statement& statement, SessionContext& session,
-                        const QueryStarter& start_query);
+                        const QueryStarter& start_query, std::span<const Oid> parameter_oids = {});
 
 }  // namespace walshift::sql

@@ -232,8 +232,12 @@ std::string execute_create_table_as(const Node& statement, Context& context) {
   const Node& target = statement["into"];
   reject_fields(target,
                 {{"tableSpaceName", "TABLESPACE"}, {"accessMethod", "a table access method"}});
-  const BoundStatement bound = bind_statement(statement["query"], context.make_bind_environment());
-  if (!bound.parameter_types.empty()) {
+  const QueryParameters& parameters = context.get_query_parameters();
+  const auto bind_query = [&] {
+    return bind_statement(statement["query"], context.make_bind_environment(), parameters.oids,
+                          parameters.names);
+  };
+  if (bind_query().parameter_types.size() > parameters.oids.size()) {
     throw_unsupported("a parameter in CREATE TABLE AS");
   }
   std::optional<Table> table = reserve_table(target["rel"], target["onCommit"], target["options"],
@@ -246,9 +250,7 @@ std::string execute_create_table_as(const Node& statement, Context& context) {
   const std::unique_ptr<Cursor> cursor = context.start_query(
       parse_sql(extract_query_text(context.get_statement_text())).front(), !target["skipData"]);
   // Bound again, now that the plan has locked the query's tables.
-  table->columns = define_columns(
-      std::get<Query>(bind_statement(statement["query"], context.make_bind_environment()).body),
-      target["colNames"]);
+  table->columns = define_columns(std::get<Query>(bind_query().body), target["colNames"]);
   check_column_names(*table);
   context.put_object(*table);
   if (cursor == nullptr) {

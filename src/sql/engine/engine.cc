@@ -408,12 +408,20 @@ std::unique_ptr<Cursor> Engine::open_cursor(PlanPtr& plan, std::vector<types::Va
                                             SessionContext& session, bool is_described) {
   WALSHIFT_CHECK(parameters.size() >= plan->get_parameter_types().size());
   if (plan->is_ddl()) {
+    // Only CREATE TABLE AS in a function has parameters, which are the function's variables.
+    const std::shared_ptr<const ParameterNames>& names = plan->get_statement().parameter_names;
+    std::vector<Oid> parameter_oids;
+    for (const types::Type& type :
+         names != nullptr ? plan->get_parameter_types() : std::vector<types::Type>()) {
+      parameter_oids.push_back(type.oid);
+    }
     const auto start_query = [&](const Statement& query, bool needs_rows) {
-      PlanPtr query_plan = prepare(query, {}, session);
-      return needs_rows ? open_cursor(query_plan, {}, session) : nullptr;
+      PlanPtr query_plan = prepare(names != nullptr ? Statement{query.root, "", 0, names} : query,
+                                   parameter_oids, session);
+      return needs_rows ? open_cursor(query_plan, parameters, session) : nullptr;
     };
     return std::make_unique<MaterializedCursor>(
-        execute_ddl(plan->get_statement(), session, start_query));
+        execute_ddl(plan->get_statement(), session, start_query, parameter_oids));
   }
   const auto& old_plan = static_cast<const StatementPlan&>(*plan);
   transaction::KeyUpdateRetention retention =

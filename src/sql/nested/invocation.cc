@@ -147,7 +147,8 @@ Invocation::PreparedFragment& Invocation::refresh_plan(const SqlFragment& fragme
   const auto get_type = [&](const VariableName& name) { return variables_[name.slot].type.oid; };
   const bool is_reusable =
       plan == nullptr
-          ? prepared.plan != nullptr || prepared.utility.root != nullptr
+          ? (prepared.plan != nullptr && !prepared.plan->get_statement().parameter_names) ||
+                prepared.utility.root != nullptr
           : prepared.record_shape == shape_buffer_ && plan->is_current(session_) &&
                 std::ranges::equal(plan->get_declared_oids(), fragment.variables, {}, {}, get_type);
   if (!is_reusable) {
@@ -176,7 +177,8 @@ void Invocation::make_plan(const SqlFragment& fragment, PreparedFragment& prepar
     prepared.utility = std::move(statement);
     return;
   }
-  if (is_ddl_statement(*statement.root)) {
+  const bool is_ddl = is_ddl_statement(*statement.root);
+  if (is_ddl && !statement.root->has_type("CreateTableAsStmt")) {
     prepared.plan = engine.prepare(statement, {}, session_);
     return;
   }
@@ -189,6 +191,11 @@ void Invocation::make_plan(const SqlFragment& fragment, PreparedFragment& prepar
       parameter.record_fields =
           make_record_fields(types::describe_record(variable.value.get_record()));
     }
+  }
+  if (is_ddl) {
+    statement.parameter_names = std::move(names);
+    prepared.plan = engine.prepare(statement, parameter_oids, session_);
+    return;
   }
   host_.wait_for_current_state();
   prepared.plan =

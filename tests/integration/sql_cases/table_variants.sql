@@ -149,3 +149,18 @@ RESET ROLE; DROP SCHEMA variants CASCADE; DROP ROLE variants_clerk, variants_own
 -- Clauses that are valid although nothing reads them.
 CREATE TABLE unread (a int CONSTRAINT required NOT NULL CHECK (a > 0) NO INHERIT, b int) WITH (toast.autovacuum_enabled = off); CREATE VIEW unread_view AS SELECT 1
 UPDATE unread SET (a, b) = (a + 1, b - 1); ALTER VIEW unread_view RESET (security_barrier); DROP TABLE unread; DROP VIEW unread_view
+-- With partitions.
+CREATE ROLE variants_reader; CREATE DOMAIN zone_name text NOT NULL DEFAULT 'north'
+CREATE TABLE zones (id int, name zone_name, tags int[]) PARTITION BY RANGE (id); CREATE INDEX ON zones USING gin (tags); CREATE INDEX ON zones USING hash (name)
+CREATE TABLE zones_low PARTITION OF zones FOR VALUES FROM (0) TO (50); CREATE TABLE zones_high (LIKE zones_low INCLUDING ALL); ALTER TABLE zones ATTACH PARTITION zones_high DEFAULT
+INSERT INTO zones (id, tags) SELECT i, ARRAY[i % 40, 99] FROM generate_series(0, 99) i
+INSERT INTO zones VALUES (70, NULL)
+UPDATE zones SET id = id + 100 WHERE id = 7
+SELECT id, name::text FROM zones WHERE tags @> '{7}' ORDER BY id
+SELECT count(*) FROM pg_indexes WHERE tablename = 'zones_high'
+ALTER TABLE zones ENABLE ROW LEVEL SECURITY; GRANT ALL ON zones, zones_low TO variants_reader; SET ROLE variants_reader
+SELECT (SELECT count(*) FROM zones), (SELECT count(*) FROM zones_low)
+INSERT INTO zones VALUES (1)
+UPDATE zones SET id = 1
+DELETE FROM zones WHERE id = 1
+RESET ROLE; DROP TABLE zones; DROP DOMAIN zone_name; DROP ROLE variants_reader
