@@ -43,10 +43,10 @@ FileIngester::FileIngester(rocksdb::DB& database, const StoreOptions& options,
       directory_(options.directory / "ingest"),
       wait_for_wal_(options.wait_for_wal),
       is_included_(std::move(is_included)),
-      file_size_(std::clamp(get_store_memory_limit() / 128, kMinFileSize, size_t{32} << 20) /
+      file_size_(std::clamp(get_store_memory_limit() / 128, kMinFileSize, size_t{64} << 20) /
                  options.scale_divisor),
       max_job_count_(std::clamp<size_t>(get_core_count() / 4, 2, 6)),
-      min_shared_file_size_(kMinFileSize / 2 / options.scale_divisor) {
+      min_shared_file_size_(std::min(4 * kMinFileSize, file_size_ / 2)) {
   std::filesystem::remove_all(directory_);
 }
 
@@ -65,16 +65,21 @@ void FileIngester::add_block(const std::string& prefix, Lsn lsn, std::string_vie
   const LockGuard lock(mutex_);
   Blocks& file = open_files_[prefix];
   file.target = target;
+  file.first_sequence = std::min(file.first_sequence, database_.GetLatestSequenceNumber());
   file.blocks.emplace_back(lsn, block);
   file.memory.force_add_bytes(block.size());
   open_size_ += block.size();
   // The files of a load grow with it, so that a short one does not end with one long job.
   const size_t size = file.memory.get_size();
-  const uint64_t min_size = (target == Target::kSharedKeys ? 4 : 1) * kMinFileSize;
+  const uint64_t min_size =
+      target == Target::kSharedKeys ? 4 * min_shared_file_size_ : kMinFileSize;
   if (const uint64_t previous_size = file.previous_size;
       size >= std::min<uint64_t>(file_size_, std::max(min_size, previous_size / 4))) {
+    const uint64_t first_sequence = file.first_sequence;
     submit_file(open_files_.find(prefix), 1);
-    open_files_[prefix].previous_size = previous_size + size;
+    Blocks& next_file = open_files_[prefix];
+    next_file.previous_size = previous_size + size;
+    next_file.first_sequence = first_sequence;
   } else if (open_size_ >= 2 * file_size_) {
     submit_file(
         std::ranges::max_element(open_files_, {},
@@ -153,15 +158,17 @@ void FileIngester::remove_finished_jobs() {
 
 // Divides the blocks among at most `part_count` files.
 void FileIngester::submit_file(OpenFiles::iterator file, size_t part_count) {
-  auto& [blocks, memory, previous_size, target] = file->second;
+  auto& [blocks, memory, previous_size, target, first_sequence] = file->second;
   open_size_ -= memory.get_size();
-  part_count = std::clamp<size_t>(memory.get_size() / kMinFileSize, 1, part_count);
+  const size_t min_size = target == Target::kSharedKeys ? 2 * min_shared_file_size_ : kMinFileSize;
+  part_count = std::clamp<size_t>(memory.get_size() / min_size, 1, part_count);
   const size_t block_count = (blocks.size() + part_count - 1) / part_count;
   for (size_t first_index = 0; first_index < blocks.size(); first_index += block_count) {
     Job& job = jobs_.emplace_back();
     job.prefix = file->first;
     job.number = ++last_job_number_;
     job.input.target = target;
+    job.input.first_sequence = first_sequence;
     for (auto& block : std::span(blocks).subspan(
              first_index, std::min(block_count, blocks.size() - first_index))) {
       job.input.memory.force_add_bytes(block.second.size());
@@ -203,9 +210,7 @@ bool FileIngester::try_load_file(const Job& job, const Path& path) {
     } else if (write_file(job, path)) {
       runtime::pause_at_injection_point("store_before_ingestion");
       wait_for_wal_();
-      if (can_ingest_files()) {
-        ingest_file(path);
-      } else {
+      if (!try_ingest_file(job, path)) {
         write_entries(job);
         flush_memtables(job);
       }
@@ -219,20 +224,37 @@ bool FileIngester::try_load_file(const Job& job, const Path& path) {
   }
 }
 
+// Returns false unless a flush has reached `lsn` or soon will. Each flush adds a file to level 0,
+// so many small loads together cause no more flushes than their entries would.
+bool FileIngester::try_request_flush(Lsn lsn) {
+  if (read_flushed_lsn(database_) >= lsn) {
+    return true;
+  }
+  const uint64_t interval_size = database_.GetOptions().write_buffer_size;
+  {
+    const LockGuard lock(mutex_);
+    if (flush_request_lsn_ >= lsn || shared_size_ < next_flush_size_) {
+      return flush_request_lsn_ >= lsn;
+    }
+    flush_request_lsn_ = lsn;
+    next_flush_size_ = shared_size_ + interval_size;
+  }
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  check_status(database_.Flush(options), "load");
+  return true;
+}
+
 // A file is durable at once, so it must not precede the flush of the state that hides its entries.
 // The memtable keeps that order by itself.
 void FileIngester::load_shared_keys(const Job& job, const Path& path) {
   constexpr Duration kFlushTimeout = 2s;
   const Lsn lsn = job.input.blocks.front().first;
-  if (job.input.memory.get_size() < min_shared_file_size_ || !can_ingest_files()) {
+  const size_t size = job.input.memory.get_size();
+  shared_size_ += size;
+  if (size < min_shared_file_size_ || !can_ingest_files() || !try_request_flush(lsn)) {
     runtime::pause_at_injection_point("store_before_ingestion");
     return write_entries(job);
-  }
-  if (flush_request_lsn_ < lsn && read_flushed_lsn(database_) < lsn &&
-      flush_request_lsn_.exchange(lsn) < lsn) {
-    rocksdb::FlushOptions options;
-    options.wait = false;
-    check_status(database_.Flush(options), "load");
   }
   if (!write_file(job, path)) {
     return;
@@ -245,7 +267,7 @@ void FileIngester::load_shared_keys(const Job& job, const Path& path) {
       return write_entries(job);
     }
   }
-  if (!can_ingest_files() || !try_ingest_shared_file(path)) {
+  if (!try_ingest_file(job, path)) {
     write_entries(job);
   }
 }
@@ -327,38 +349,37 @@ bool FileIngester::write_file(const Job& job, const Path& path) const {
   return has_entries;
 }
 
-// A file needs a sequence number only if the store has keys in its range, as after a crash.
-void FileIngester::ingest_file(const Path& path) {
-  rocksdb::IngestExternalFileOptions options;
-  options.move_files = true;
-  options.snapshot_consistency = false;
-  options.write_global_seqno = false;
-  options.allow_global_seqno = false;
-  rocksdb::Status status = database_.IngestExternalFile({path}, options);
-  if (status.IsInvalidArgument()) {
-    options.allow_global_seqno = true;
-    const SequenceLock lock(*this);
-    status = database_.IngestExternalFile({path}, options);
-  }
-  if (!status.ok()) {
-    has_failed_ingestion_ = true;
-  }
-  check_status(status, "load");
-}
-
-// Returns false if a memtable has a key in the file's range, whose flush would stop all writes.
-bool FileIngester::try_ingest_shared_file(const Path& path) {
+// A file without a sequence number appears in all snapshots, but does not hold the writer, and no
+// compaction rewrites it to clear that number. It needs one if the store has keys in its range.
+// Returns false if the entries must go through the memtable.
+bool FileIngester::try_ingest_file(const Job& job, const Path& path) {
+  const bool is_shared = job.input.target == Target::kSharedKeys;
   rocksdb::IngestExternalFileOptions options;
   options.move_files = true;
   options.write_global_seqno = false;
-  options.allow_blocking_flush = false;
-  const SequenceLock lock(*this);
-  const rocksdb::Status status = database_.IngestExternalFile({path}, options);
-  if (!status.ok() && !status.IsInvalidArgument()) {
-    has_failed_ingestion_ = true;
-    check_status(status, "load");
+  options.allow_blocking_flush = !is_shared;  // It stops all writes.
+  options.snapshot_consistency =
+      is_shared && find_oldest_sequence(database_) < job.input.first_sequence;
+  for (const bool takes_sequence : {false, true}) {
+    if (options.snapshot_consistency && !takes_sequence) {
+      continue;
+    }
+    std::optional<SequenceLock> lock;
+    if (takes_sequence) {
+      lock.emplace(*this);
+    }
+    if (!can_ingest_files()) {
+      break;
+    }
+    options.allow_global_seqno = takes_sequence;
+    if (const rocksdb::Status status = database_.IngestExternalFile({path}, options);
+        !status.IsInvalidArgument()) {
+      has_failed_ingestion_ = has_failed_ingestion_ || !status.ok();
+      check_status(status, "load");
+      return true;
+    }
   }
-  return status.ok();
+  return false;
 }
 
 }  // namespace walshift::storage

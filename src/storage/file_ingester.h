@@ -76,6 +76,7 @@ class FileIngester {
     MemoryReservation memory;
     uint64_t previous_size = 0;  // Of the load's earlier files.
     Target target = Target::kUnusedTable;
+    uint64_t first_sequence = UINT64_MAX;  // RocksDB's, at the load's first block.
   };
   using OpenFiles = std::map<std::string, Blocks>;  // By prefix.
   using EntryVisitor = std::function<void(std::string_view key, std::string_view value)>;
@@ -92,10 +93,10 @@ class FileIngester {
   bool can_ingest_files() const;
   void write_entries(const Job& job);
   void flush_memtables(const Job& job);
+  bool try_request_flush(Lsn lsn);
   void load_shared_keys(const Job& job, const Path& path);
   bool write_file(const Job& job, const Path& path) const;
-  void ingest_file(const Path& path);
-  bool try_ingest_shared_file(const Path& path);
+  bool try_ingest_file(const Job& job, const Path& path);
 
   rocksdb::DB& database_;
   const Path directory_;
@@ -105,7 +106,7 @@ class FileIngester {
   const size_t max_job_count_;
   const size_t min_shared_file_size_;
   std::atomic<bool> has_failed_ingestion_ = false;
-  std::atomic<Lsn> flush_request_lsn_ = kInvalidLsn;
+  std::atomic<uint64_t> shared_size_ = 0;  // Of all started jobs with Target::kSharedKeys.
 
   Mutex mutex_;
   runtime::WaitQueue job_end_ GUARDED_BY(mutex_);
@@ -114,6 +115,8 @@ class FileIngester {
   std::list<Job> jobs_ GUARDED_BY(mutex_);
   size_t running_count_ GUARDED_BY(mutex_) = 0;
   uint64_t last_job_number_ GUARDED_BY(mutex_) = 0;
+  Lsn flush_request_lsn_ GUARDED_BY(mutex_) = kInvalidLsn;
+  uint64_t next_flush_size_ GUARDED_BY(mutex_) = 0;  // A value of shared_size_.
   std::exception_ptr failure_ GUARDED_BY(mutex_);
   bool is_sequence_locked_ GUARDED_BY(mutex_) = false;
   runtime::WaitQueue sequence_release_ GUARDED_BY(mutex_);

@@ -19,21 +19,6 @@ constexpr Duration kSnapshotPollInterval = 200ms;
 // Precedes the keys of storage 0, and lies in no range that a reader of the store uses.
 constexpr std::string_view kRangesKey("\0", 1);
 
-namespace {
-
-// Returns the oldest state that a present or future snapshot can have.
-Sequence find_oldest_sequence(rocksdb::DB& database) {
-  using Properties = rocksdb::DB::Properties;
-  const Sequence latest_sequence = database.GetLatestSequenceNumber();
-  Sequence oldest_sequence = 0;  // Zero without snapshots, but also for one of the empty store.
-  uint64_t snapshot_count = 0;
-  WALSHIFT_CHECK(database.GetIntProperty(Properties::kOldestSnapshotSequence, &oldest_sequence) &&
-                 database.GetIntProperty(Properties::kNumSnapshots, &snapshot_count));
-  return snapshot_count == 0 ? latest_sequence : oldest_sequence;
-}
-
-}  // namespace
-
 RangeReclaimer::RangeReclaimer(rocksdb::DB& database, WritePacer& pacer, size_t scale_divisor)
     : database_(database), pacer_(pacer), min_size_(kMinReclaimedSize / scale_divisor) {
   std::string value;

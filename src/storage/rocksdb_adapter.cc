@@ -12,6 +12,7 @@
 #include <cstdio>
 
 #include "common/bytes.h"
+#include "common/check.h"
 #include "common/core_count.h"
 #include "common/descriptor_budget.h"
 #include "common/log.h"
@@ -293,6 +294,16 @@ void throw_on_failure(const rocksdb::Status& status, std::string_view operation)
                              ? sql_state::kDataCorrupted
                              : sql_state::kIoError;
   throw Error(state, "cannot {} the row store: {}", operation, status.ToString());
+}
+
+Sequence find_oldest_sequence(rocksdb::DB& database) {
+  using Properties = rocksdb::DB::Properties;
+  const Sequence latest_sequence = database.GetLatestSequenceNumber();
+  Sequence oldest_sequence = 0;  // Zero without snapshots, but also for one of the empty store.
+  uint64_t snapshot_count = 0;
+  WALSHIFT_CHECK(database.GetIntProperty(Properties::kOldestSnapshotSequence, &oldest_sequence) &&
+                 database.GetIntProperty(Properties::kNumSnapshots, &snapshot_count));
+  return snapshot_count == 0 ? latest_sequence : oldest_sequence;
 }
 
 void encode_versioned_value(VersionedValue value, std::string& output) {

@@ -20,6 +20,9 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
 std::unique_ptr<Iterator> create_stored_iterator(rocksdb::DB& database, SnapshotPtr snapshot,
                                                  KeyRange range, Direction direction);
 
+// Returns the oldest state that a present or future snapshot can have.
+Sequence find_oldest_sequence(rocksdb::DB& database);
+
 // Returns the applied LSN of the table files. Blocks the thread.
 Lsn read_flushed_lsn(rocksdb::DB& database);
 

@@ -7,10 +7,11 @@ namespace walshift::storage {
 void SortedBlockWriter::add_entry(std::string_view key, std::string_view value) {
   const auto shared_size =
       static_cast<size_t>(std::ranges::mismatch(key, previous_key_).in1 - key.begin());
-  ByteWriter writer(block_);
-  writer.write_varint(shared_size);
-  writer.write_string(key.substr(shared_size));
-  writer.write_string(value);
+  append_bounded(block_, 3 * kMaxVarintSize + key.size() + value.size(), [&](BufferWriter& writer) {
+    writer.write_varint(shared_size);
+    writer.write_string(key.substr(shared_size));
+    writer.write_string(value);
+  });
   previous_key_ = key;
 }
 

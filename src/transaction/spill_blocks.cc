@@ -53,6 +53,7 @@ uint64_t SpillBlocks::add_run(const BlockRun& run, Oid table_oid, size_t write_i
   Run added;
   std::string record;
   size_t index_size = 0;
+  file_.reserve_buffer(run.get_blocks().size() * run.get_blocks().front().bytes.size() / 8 * 9);
   for (const BlockRun::Block& block : run.get_blocks()) {
     added.push_back({block.first_key, block.last_key, file_.get_size(), write_index, is_sparse});
     index_size += sizeof(Block) + block.first_key.size() + block.last_key.size();

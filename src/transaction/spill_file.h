@@ -34,6 +34,9 @@ class SpillFile {
   // Only buffers `record`.
   void append_record(std::string_view record);
 
+  // Spares the buffer from growing while `size` more bytes are appended.
+  void reserve_buffer(size_t size) { buffer_.reserve(buffer_.size() + size); }
+
   // Writes the buffered records. Blocks the thread. Throws 53100.
   void flush();
 

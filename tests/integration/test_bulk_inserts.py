@@ -203,8 +203,9 @@ def test_blocks_wait_for_the_locks_of_others(node, ending, state, first_id, last
         assert load.result() == state
 
 
-def test_rows_are_hidden_until_the_commit(node):
-    node.execute(INSERT_WIDE_ROWS.format(-10, -1))
+def test_rows_are_hidden_until_the_commit(start_cluster):
+    [node] = start_cluster(1, SETTINGS).nodes  # Its first load is certain to ingest files.
+    node.execute(f"{CREATE_ITEMS}; {INSERT_WIDE_ROWS.format(-10, -1)}")
     old_rows = node.execute("SELECT * FROM items")
     with node.connect() as early, node.connect() as late, ThreadPoolExecutor(1) as executor:
         early.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
