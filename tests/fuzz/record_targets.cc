@@ -9,6 +9,7 @@
 #include "tests/fuzz/target.h"
 #include "tests/unit/catalog/sample_objects.h"
 #include "tests/unit/wal/record_support.h"
+#include "transaction/apply/block_inserter.h"
 #include "transaction/record/commit_record.h"
 #include "transaction/record/load_record.h"
 #include "types/external_value.h"
@@ -48,6 +49,9 @@ void parse_entries(std::string_view payload, bool is_rich) {
   for (transaction::CommitRecordReader reader(payload, is_rich);
        const auto entry = reader.read_entry();) {
     parse_entry(*entry);
+    if (entry->type == transaction::EntryType::kInsertBlock) {
+      transaction::summarize_block(entry->value);
+    }
   }
 }
 

@@ -307,6 +307,32 @@ def test_writers_ignore_outdated_entries_during_the_merge(node):
     check_index(node)
 
 
+@pytest.mark.parametrize("key", ["code", "upper(code)"])
+def test_long_change_log_is_merged_around_a_locked_row(node, key):
+    with ThreadPoolExecutor(1) as executor, node.connect() as connection:
+        with hold_injection_point(node, "index_build_before_merge") as wait_for_merge:
+            with hold_injection_point(node, "load_after_block") as wait_for_load:
+                build = executor.submit(node.execute, CREATE_INDEX.replace("(code)", f"(({key}))"))
+                wait_for_load()
+                node.execute("UPDATE items SET code = NULL WHERE id <= 4000;"
+                             "UPDATE items SET code = md5((4001 - id)::text) WHERE id <= 3000")
+            wait_for_merge()
+            connection.execute("BEGIN; SELECT FROM items WHERE id = 2001 FOR UPDATE")
+        wait_until(lambda: node.fetch_value("SELECT count(*) FROM pg_locks WHERE NOT granted"),
+                   "the wait for the row")
+        # Of the 10,920 entries, the workers have left those of the locked row.
+        assert node.execute(PROGRESS)[0][2] > 10_000
+        connection.execute("UPDATE items SET code = 'last' WHERE id = 2001; COMMIT")
+        build.result()
+    check_index(node, key)
+
+
+def test_duplicate_in_a_long_change_log_fails_the_build(node):
+    with pause_build(node, "load_after_block", "23505"):
+        node.execute("UPDATE items SET code = CASE id WHEN 7 THEN md5('7001') ELSE md5(code) END"
+                     " WHERE id <= 4000")
+
+
 @pytest.mark.parametrize("statement", [
     "TRUNCATE items; INSERT INTO items SELECT i, i FROM generate_series(1, 3000) i",
     "ALTER TABLE items ALTER code TYPE text USING upper(code)", "REINDEX TABLE items"])

@@ -2,6 +2,8 @@
 
 #include "runtime/task.h"
 #include "transaction/bulk/index_loader.h"
+#include "transaction/bulk/parallel_merge.h"
+#include "transaction/keys.h"
 #include "transaction/primary_state.h"
 
 namespace walshift::sql::ddl {
@@ -78,14 +80,19 @@ class ConcurrentBuild {
 
   void merge_changes() {
     progress_.begin_phase(BuildPhase::kMerging);
+    merge_in_parallel();
     for (std::optional<std::string> key = ""; key;) {
       const catalog::TablePtr table = begin_step_in(BuildState::kMerging, LockMode::kRowExclusive);
       if (table == nullptr) {
         return;
       }
       runtime::pause_at_injection_point("index_build_before_merge");
+      const catalog::Index& index = *table->find_index(index_oid_);
+      storage::KeyRange range =
+          storage::make_prefix_range(transaction::make_storage_prefix(index.log_storage_id));
+      range.begin = std::max(range.begin, *key);
       key = transaction_.get_schema_writer().merge_change_log(
-          *table, *table->find_index(index_oid_), *key, progress_);
+          *table, index, range, /*skips_locked_rows=*/false, progress_);
     }
   }
 
@@ -121,6 +128,14 @@ class ConcurrentBuild {
   }
 
  private:
+  void merge_in_parallel() {
+    if (const catalog::TablePtr table = begin_step_in(BuildState::kMerging, std::nullopt)) {
+      runtime::pause_at_injection_point("index_build_before_merge");
+      transaction::merge_log_in_parallel(transaction_, *table, *table->find_index(index_oid_),
+                                         progress_);
+    }
+  }
+
   // Returns null unless the index has `state`.
   catalog::TablePtr begin_step_in(BuildState state, std::optional<LockMode> mode) {
     catalog::TablePtr table = begin_step(table_oid_, index_oid_, mode, transaction_);

@@ -105,24 +105,26 @@ void SchemaWriter::load_index(const catalog::Table& table, const catalog::Index&
 }
 
 void SchemaWriter::begin_build_step() {
-  // Before it locks rows. The steps of a build run one at a time, so they need no ticket.
+  // Before it locks rows. Few steps of a build run at a time, so they need no ticket.
   context_.get_primary_state().admit_write(kMaxChunkSize, kMaxChunkEntryCount);
   context_.get_write_state().begin_backfill();
 }
 
-// These return nullopt if the step must end. It has handled `row_count` rows. Only the first row
-// waits, so that no writer waits behind this transaction for another one.
-std::optional<LockedKey> SchemaWriter::try_lock_step_row(std::string_view key, size_t row_count) {
-  const bool is_full =
-      row_count == kMaxChunkEntryCount ||
-      context_.get_write_state().get_write_set().get_memory_size() >= 4 * kMaxChunkSize;
-  return is_full ? std::nullopt : keys_.try_lock_key(key, row_count == 0, RowLockMode::kShare);
+bool SchemaWriter::is_step_full(size_t row_count) {
+  return row_count == kMaxChunkEntryCount ||
+         context_.get_write_state().get_write_set().get_memory_size() >= 4 * kMaxChunkSize;
+}
+
+// These return nullopt if the key is locked. Only the first row of a step may wait, so that no
+// writer waits behind this transaction for another one.
+std::optional<LockedKey> SchemaWriter::try_lock_step_row(std::string_view key, bool should_wait) {
+  return keys_.try_lock_key(key, should_wait, RowLockMode::kShare);
 }
 
 std::optional<LockedKey> SchemaWriter::try_lock_step_entry(const IndexEntry& entry,
-                                                           const LockedKey& row, size_t row_count) {
+                                                           const LockedKey& row, bool should_wait) {
   auto locked = keys_.try_lock_key(entry.key, /*should_wait=*/false);
-  if (!locked && row_count == 0) {
+  if (!locked && should_wait) {
     keys_.release_lock(row.new_lock);
     keys_.release_lock(keys_.lock_key(entry.key).new_lock);
   }
@@ -131,26 +133,33 @@ std::optional<LockedKey> SchemaWriter::try_lock_step_entry(const IndexEntry& ent
 
 std::optional<std::string> SchemaWriter::merge_change_log(const catalog::Table& table,
                                                           const catalog::Index& index,
-                                                          const std::string& first_key,
+                                                          const storage::KeyRange& range,
+                                                          bool skips_locked_rows,
                                                           BuildProgress& progress) {
   begin_build_step();
   IndexEvaluator* evaluator = context_.get_options().index_evaluator;
   WriteState& write_state = context_.get_write_state();
-  storage::KeyRange range = storage::make_prefix_range(make_storage_prefix(index.log_storage_id));
-  range.begin = std::max(range.begin, first_key);
   const SnapshotPtr snapshot = visibility_.prepare_read().snapshot;
   size_t row_count = 0;
   for (const auto log = create_iterator(context_.get_database().get_store(), *snapshot, range);
-       log->is_valid(); log->advance(), ++row_count, ++progress.done_count) {
+       log->is_valid(); log->advance(), ++row_count) {
     runtime::yield_if_due();
-    const IndexEntry entry = decode_log_entry(index, log->get_key(), log->get_value().bytes);
-    const std::string row_key = get_indexed_row_key(table, index, entry.key, entry.value);
-    const auto row = try_lock_step_row(row_key, row_count);
-    const auto stored = row && entry.is_unique() ? try_lock_step_entry(entry, *row, row_count)
-                                                 : std::optional(LockedKey());
-    if (!row || !stored) {
+    if (is_step_full(row_count)) {
       return std::string(log->get_key());
     }
+    const IndexEntry entry = decode_log_entry(index, log->get_key(), log->get_value().bytes);
+    const std::string row_key = get_indexed_row_key(table, index, entry.key, entry.value);
+    const bool should_wait = row_count == 0 && !skips_locked_rows;
+    const auto row = try_lock_step_row(row_key, should_wait);
+    const auto stored = row && entry.is_unique() ? try_lock_step_entry(entry, *row, should_wait)
+                                                 : std::optional(LockedKey());
+    if (!row || !stored) {
+      if (skips_locked_rows) {
+        continue;
+      }
+      return std::string(log->get_key());
+    }
+    ++progress.done_count;
     const RowValues values = row->value ? keys_.decode_locked_row(table, *row).values : RowValues();
     bool has_entry = false;
     if (row->value) {
@@ -180,7 +189,8 @@ std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& ta
   const auto scan = reader_.open_latest_scan(table, {.first_key = first_key});
   size_t row_count = 0;
   for (TableRow row; scan->read_row(row); ++row_count) {
-    const auto locked = try_lock_step_row(row.key, row_count);
+    const auto locked =
+        is_step_full(row_count) ? std::nullopt : try_lock_step_row(row.key, row_count == 0);
     if (!locked) {
       return row.key;
     }
@@ -198,7 +208,7 @@ std::optional<std::string> SchemaWriter::backfill_index(const catalog::Table& ta
                               .value_or(IndexEntry())
                         : make_index_entry(table, index, row.values, row.key, evaluator);
     if (entry.is_unique()) {
-      const auto locked_entry = try_lock_step_entry(entry, *locked, row_count);
+      const auto locked_entry = try_lock_step_entry(entry, *locked, row_count == 0);
       if (!locked_entry) {
         return row.key;
       }

@@ -39,12 +39,13 @@ class SchemaWriter {
   void load_index(const catalog::Table& table, const catalog::Index& index,
                   BuildProgress& progress);
 
-  // Locks the rows of some entries of the change log of `index`, from `first_key` on, makes the
+  // Locks the rows of the first few entries of the change log of `index` in `range`, makes the
   // index agree with those rows, and erases the entries from the log. Returns like backfill_index.
+  // With `skips_locked_rows` it waits for no lock, and leaves such entries in the log.
   std::optional<std::string> merge_change_log(const catalog::Table& table,
                                               const catalog::Index& index,
-                                              const std::string& first_key,
-                                              BuildProgress& progress);
+                                              const storage::KeyRange& range,
+                                              bool skips_locked_rows, BuildProgress& progress);
 
   // Locks some rows of `table`, from the key `first_key` on, and adds them to the invalid `index`.
   // Returns the key at which to continue, or nullopt after the last row. Throws 23505, unless
@@ -67,9 +68,10 @@ class SchemaWriter {
  private:
   void prepare_change(std::string_view command);
   void begin_build_step();
-  std::optional<LockedKey> try_lock_step_row(std::string_view key, size_t row_count);
+  bool is_step_full(size_t row_count);
+  std::optional<LockedKey> try_lock_step_row(std::string_view key, bool should_wait);
   std::optional<LockedKey> try_lock_step_entry(const IndexEntry& entry, const LockedKey& row,
-                                               size_t row_count);
+                                               bool should_wait);
   void check_table_unchanged(const catalog::Table& table);
 
   TransactionContext& context_;

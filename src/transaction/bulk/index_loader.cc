@@ -23,8 +23,11 @@ namespace {
 constexpr size_t kMinTableSize = size_t{1} << 20;
 constexpr uint64_t kProgressRowCount = 4096;
 
-// Ends the build from within a callback.
+// These end the build from within a worker.
 struct StorageDropped {};
+struct DuplicateEntry {
+  IndexEntry entry;
+};
 
 // A loaded table has only its external values in the write set.
 bool has_own_rows(const TransactionContext& context, const catalog::Table& table) {
@@ -82,20 +85,6 @@ std::unique_ptr<Scan> IndexLoader::open_scan(const ScanRange& range) const {
                        : reader_.open_snapshot_scan(table_, snapshot_, range);
 }
 
-// Returns one for each worker, or none if they use the transaction's. Can lower `worker_count`.
-std::vector<std::unique_ptr<IndexEvaluator>> IndexLoader::create_evaluators(
-    size_t& worker_count) const {
-  std::vector<std::unique_ptr<IndexEvaluator>> evaluators;
-  while (index_.has_expressions() && worker_count > 1 && evaluators.size() < worker_count) {
-    if (!evaluators.emplace_back(
-            context_.get_options().index_evaluator->create_worker_evaluator(table_, index_))) {
-      worker_count = 1;
-      return {};
-    }
-  }
-  return evaluators;
-}
-
 bool IndexLoader::is_storage_dropped() const {
   return index_.is_loading() &&
          !context_.get_database().get_catalog()->find_storage_owner(index_.storage_id);
@@ -119,15 +108,19 @@ void IndexLoader::load_index(bool checks_key_size) try {
 
   const auto statistics = database.get_statistics().find_statistics(table_.storage_id);
   progress_.begin_phase(BuildPhase::kScanning, statistics ? statistics->row_count : 0);
-  size_t worker_count = has_own_rows_ ? 1 : choose_worker_count();  // A write set has one reader.
-  const auto evaluators = create_evaluators(worker_count);
+  // A write set has one reader.
+  const auto evaluators = has_own_rows_
+                              ? std::nullopt
+                              : create_worker_evaluators(context_.get_options().index_evaluator,
+                                                         table_, index_, get_max_worker_count());
+  const size_t worker_count = evaluators ? evaluators->size() : 1;
   EntrySorter sorter(state.get_spill_directory(), make_storage_prefix(index_.storage_id).size(),
                      worker_count);
   ScanQueue scans(open_scan({.unused_columns = get_unused_columns(index_)}));
   std::atomic<uint64_t> total_entry_count = loaded.entry_count;
-  run_workers(worker_count, [&](size_t worker_index) {
-    IndexEvaluator* evaluator = evaluators.empty() ? context_.get_options().index_evaluator
-                                                   : evaluators[worker_index].get();
+  const auto scan_rows = [&](size_t worker_index) {
+    IndexEvaluator* evaluator =
+        evaluators ? (*evaluators)[worker_index].get() : context_.get_options().index_evaluator;
     EntrySorter::Input& input = sorter.get_input(worker_index);
     uint64_t row_count = 0;
     uint64_t entry_count = 0;
@@ -148,7 +141,12 @@ void IndexLoader::load_index(bool checks_key_size) try {
     });
     input.write_run();
     total_entry_count += entry_count;
-  });
+  };
+  if (evaluators) {
+    run_workers(worker_count, scan_rows, /*takes_permits=*/false);
+  } else {
+    scan_rows(0);
+  }
 
   progress_.begin_phase(BuildPhase::kSorting);
   runtime::pause_at_injection_point("index_build_before_sort");
@@ -158,19 +156,23 @@ void IndexLoader::load_index(bool checks_key_size) try {
   progress_.done_count = loaded.entry_count;
   LoadWriter writer(context_, index_.storage_id, sorter.get_size());
   uint64_t unreported_count = 0;
-  sorter.visit_entries([&](std::string_view key, std::string_view value) {
+  const auto add_entry = [&](std::string_view key, std::string_view value) {
     // A key enters the WAL only after the next one has passed this test, so a later term that skips
     // the loaded keys skips no duplicate.
     if (key == writer.get_last_key()) {
-      throw_duplicate(key, value);
+      throw DuplicateEntry{{std::string(key), std::string(value)}};
     }
     ++unreported_count;
     if (writer.add_entry(key, value)) {
       report_progress(std::exchange(unreported_count, 0));
     }
-  });
+  };
+  // On a thread of its own, like a scan, it has no need to take turns with the sessions.
+  run_workers(1, [&](size_t) { sorter.visit_entries(add_entry); });
   report_progress(unreported_count);
   writer.complete_load();
+} catch (const DuplicateEntry& duplicate) {
+  throw_duplicate(duplicate.entry.key, duplicate.entry.value);
 } catch (const StorageDropped&) {
   // The end of the transaction erases what was loaded.
 }

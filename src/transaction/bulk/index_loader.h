@@ -24,7 +24,6 @@ class IndexLoader {
 
  private:
   std::unique_ptr<Scan> open_scan(const ScanRange& range) const;
-  std::vector<std::unique_ptr<IndexEvaluator>> create_evaluators(size_t& worker_count) const;
   bool is_storage_dropped() const;
   [[noreturn]] void throw_duplicate(std::string_view key, std::string_view value) const;
 

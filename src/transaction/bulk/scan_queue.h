@@ -1,15 +1,17 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "runtime/wait.h"
+#include "storage/scan_permit.h"
 #include "transaction/scan.h"
 
 namespace walshift::transaction {
 
 // Divides a scan among any number of threads: a busy one gives half of its range to an idle one.
-// Thread-safe.
+// Beyond the first, only as many are busy as ScanPermit allows at the time. Thread-safe.
 class ScanQueue {
  public:
   explicit ScanQueue(std::unique_ptr<Scan> scan) { scans_.push_back(std::move(scan)); }
@@ -21,10 +23,10 @@ class ScanQueue {
     constexpr size_t kSplitRowCount = 4096;
     TableRow row;
     for (std::unique_ptr<Scan> scan = take_scan(false); scan; scan = take_scan(true)) {
-      for (size_t count = 1; scan->read_row(row); ++count) {
+      for (size_t count = 1; scan && scan->read_row(row); ++count) {
         visit_row(row);
         if (count % kSplitRowCount == 0) {
-          share_scan(*scan);
+          rebalance_scan(scan);
         }
       }
     }
@@ -32,11 +34,13 @@ class ScanQueue {
 
  private:
   std::unique_ptr<Scan> take_scan(bool has_finished_scan);
-  void share_scan(Scan& scan);
+  // Resets `scan` if the thread must pause.
+  void rebalance_scan(std::unique_ptr<Scan>& scan);
 
   Mutex mutex_;
   runtime::WaitQueue change_ GUARDED_BY(mutex_);
   std::vector<std::unique_ptr<Scan>> scans_ GUARDED_BY(mutex_);
+  std::deque<storage::ScanPermit> permits_ GUARDED_BY(mutex_);  // About one per busy thread.
   size_t busy_count_ GUARDED_BY(mutex_) = 0;
   size_t idle_count_ GUARDED_BY(mutex_) = 0;
 };

@@ -6,6 +6,7 @@
 #include <list>
 #include <set>
 
+#include "common/core_count.h"
 #include "runtime/background_job.h"
 #include "runtime/wait.h"
 #include "storage/scan_permit.h"
@@ -16,7 +17,6 @@ namespace {
 class WorkerGroup {
  public:
   void run_workers(size_t worker_count, const std::function<void(size_t)>& work) {
-    const std::vector<storage::ScanPermit> permits(worker_count);
     std::list<runtime::BackgroundJob> jobs;
     const absl::Cleanup worker_stop = [this] { stop_workers(); };
     for (size_t index = 0; index < worker_count; ++index) {
@@ -74,20 +74,35 @@ class WorkerGroup {
 
 }  // namespace
 
+size_t get_max_worker_count() {
+  constexpr size_t kMaxWorkerCount = 8;
+  return std::min(kMaxWorkerCount, get_core_count() - get_core_count() / 4);
+}
+
 size_t choose_worker_count() {
-  constexpr std::ptrdiff_t kMaxWorkerCount = 8;
   // The first call ends a sample of the write rate that can include a long finished load.
   storage::ScanPermit::get_free_count();
   runtime::sleep_for(5ms);
-  return static_cast<size_t>(
-      std::clamp<std::ptrdiff_t>(storage::ScanPermit::get_free_count(), 1, kMaxWorkerCount));
+  return std::min<size_t>(std::max<std::ptrdiff_t>(storage::ScanPermit::get_free_count(), 1),
+                          get_max_worker_count());
 }
 
-void run_workers(size_t worker_count, const std::function<void(size_t)>& work) {
-  if (worker_count == 1) {
-    return work(0);
-  }
+void run_workers(size_t worker_count, const std::function<void(size_t)>& work, bool takes_permits) {
+  const std::vector<storage::ScanPermit> permits(takes_permits ? worker_count : 0);
   WorkerGroup().run_workers(worker_count, work);
+}
+
+std::optional<std::vector<std::unique_ptr<IndexEvaluator>>> create_worker_evaluators(
+    IndexEvaluator* evaluator, const catalog::Table& table, const catalog::Index& index,
+    size_t worker_count) {
+  std::vector<std::unique_ptr<IndexEvaluator>> evaluators(worker_count);
+  for (size_t position = 0; index.has_expressions() && position < worker_count; ++position) {
+    evaluators[position] = evaluator->create_worker_evaluator(table, index);
+    if (evaluators[position] == nullptr) {
+      return std::nullopt;
+    }
+  }
+  return evaluators;
 }
 
 }  // namespace walshift::transaction
