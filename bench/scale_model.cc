@@ -197,8 +197,8 @@ class ScaleModel {
     const Backlog backlog = store_->get_backlog();
     max_level_0_file_count_ = std::max(max_level_0_file_count_, backlog.level_0_file_count);
     max_compaction_size_ = std::max(max_compaction_size_, backlog.compaction_size);
-    has_stalled_ |=
-        backlog.level_0_file_count >= kLevel0DelayFileCount || backlog.memtable_count >= 3;
+    has_stalled_ |= backlog.level_0_file_count >= kLevel0DelayFileCount ||
+                    backlog.memtable_count >= kDelayMemtableCount;
   }
 
   Interval begin_interval() {

@@ -36,11 +36,17 @@ bool Backlog::is_behind() const {
 }
 
 double Backlog::get_pressure() const {
-  // RocksDB delays writes from 3 immutable memtables.
   return std::max(
       {0.0, normalize_value(memtable_count, 1.5, 2.75),
-       normalize_value(static_cast<double>(level_0_file_count), 14, kLevel0DelayFileCount - 4),
+       normalize_value(static_cast<double>(level_0_file_count), 14, kLevel0FullFileCount),
        normalize_value(divide_sizes(compaction_size, cycle_size), 1.5, 4)});
+}
+
+double Backlog::get_stall_pressure() const {
+  // The commits that were admitted before can fill another memtable.
+  return std::max({0.0, normalize_value(memtable_count, 2.5, kDelayMemtableCount - 1),
+                   normalize_value(static_cast<double>(level_0_file_count), kLevel0FullFileCount,
+                                   kLevel0DelayFileCount - 4)});
 }
 
 Backlog read_backlog(rocksdb::DB& database, uint64_t memtable_size, uint64_t cycle_size) {

@@ -8,22 +8,29 @@ class DB;
 
 namespace walshift::storage {
 
-// Numbers of files in level 0. A compaction is due at the first, and RocksDB delays and stops all
-// writes at the others.
+// Numbers of files in level 0. A compaction is due at the first. From the second, bulk writers have
+// their minimum rate, and small ones wait too. RocksDB delays and stops all writes at the others.
 inline constexpr int kLevel0CompactionFileCount = 8;
-inline constexpr int kLevel0DelayFileCount = 32;
-inline constexpr int kLevel0StopFileCount = 48;
+inline constexpr int kLevel0FullFileCount = 28;
+inline constexpr int kLevel0DelayFileCount = 42;
+inline constexpr int kLevel0StopFileCount = 56;
+
+// RocksDB delays all writes from this many immutable memtables, and stops them at one more.
+inline constexpr int kDelayMemtableCount = 4;
 
 // The work that flushes and compactions have yet to do.
 struct Backlog {
   // Returns true if flushes and compactions must write faster.
   bool is_behind() const;
 
-  // Returns true if RocksDB soon delays flushes and writes until level 0 is compacted.
-  bool is_level_0_full() const { return level_0_file_count >= kLevel0DelayFileCount - 4; }
+  // Returns true if all writes are slowed until level 0 is compacted.
+  bool is_level_0_full() const { return level_0_file_count >= kLevel0FullFileCount; }
 
-  // Returns 0 while bulk writers need no limit. RocksDB delays all writes somewhat above 1.
+  // Returns 0 while bulk writers need no limit, and at least 1 when they need the strictest.
   double get_pressure() const;
+
+  // The same for small writers. It reaches 1 before RocksDB delays all writes.
+  double get_stall_pressure() const;
 
   double memtable_count = 0;  // The immutable ones, plus the used fraction of the active one.
   uint64_t level_0_file_count = 0;

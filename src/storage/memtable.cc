@@ -2,12 +2,19 @@
 
 #include <rocksdb/version.h>
 
+#include <algorithm>
+#include <deque>
+#include <utility>
+
 static_assert(ROCKSDB_MAJOR == 7 && ROCKSDB_MINOR == 8,
-              "SelfFreeingIterator and TreeMemtable::Get rely on internals of RocksDB 7.8; compare "
+              "SelfFreeingIterator, TreeMemtable::Get and attached entries rely on internals of "
+              "RocksDB 7.8; compare "
               "them with db/memtable.cc and db/lookup_key.h of the new version");
 
 namespace walshift::storage {
 namespace {
+
+thread_local uint64_t measured_size = 0;  // By ApproximateNumEntries.
 
 class TreeIterator : public rocksdb::MemTableRep::Iterator {
  public:
@@ -50,7 +57,8 @@ class TreeMemtable final : public rocksdb::MemTableRep {
       : MemTableRep(allocator), factory_(factory), comparator_(comparator), tree_(comparator) {}
 
   void Insert(rocksdb::KeyHandle handle) override {
-    factory_.add_entry(tree_, static_cast<MemtableTree::Entry>(handle));
+    tree_.insert_entry(static_cast<MemtableTree::Entry>(handle));
+    factory_.insert_attached_entries(*this, tree_);
   }
 
   bool Contains(const char* key) const override {
@@ -72,6 +80,8 @@ class TreeMemtable final : public rocksdb::MemTableRep {
     MemtableTree::Cursor cursor(tree_);
     for (cursor.seek_at_or_after(begin);
          cursor.is_valid() && comparator_(cursor.get_entry(), end) < 0; cursor.move_forward()) {
+      const rocksdb::Slice key = MemtableTree::get_internal_key(cursor.get_entry());
+      measured_size += key.size() + rocksdb::GetLengthPrefixedSlice(key.data() + key.size()).size();
       ++entry_count;
     }
     return entry_count;
@@ -103,41 +113,48 @@ rocksdb::MemTableRep* MemtableFactory::CreateMemTableRep(
   return new TreeMemtable(*this, comparator, allocator);
 }
 
-void MemtableFactory::expect_sorted_entries(size_t count, ForkJoinPool* pool) {
+void MemtableFactory::attach_entries(const EntryEncoder* entries, ForkJoinPool* pool) {
+  attached_entries_ = entries;
   pool_ = pool;
-  expected_count_ = count;
-  submitted_count_ = 0;
-  entries_.clear();
-  entries_.reserve(count);  // Jobs point into it.
 }
 
-void MemtableFactory::add_entry(MemtableTree& tree, MemtableTree::Entry entry) {
+void MemtableFactory::insert_attached_entries(rocksdb::MemTableRep& memtable, MemtableTree& tree) {
   constexpr size_t kJobEntryCount = 512;
-  if (entries_.size() == expected_count_) {
-    return tree.insert_entry(entry);
+  const EntryEncoder* encoder = std::exchange(attached_entries_, nullptr);
+  if (encoder == nullptr || encoder->get_offsets().empty()) {
+    return;
   }
-  entries_.push_back(entry);
-  if (entries_.size() < expected_count_) {
-    if (pool_ != nullptr && entries_.size() - submitted_count_ == kJobEntryCount) {
-      submit_entries(tree);
-    }
-  } else if (pool_ == nullptr) {
-    tree.insert_entries(entries_);
-  } else {
-    submit_entries(tree);
-    pool_->wait_for_jobs();
-    for (; !remaining_entries_.empty(); remaining_entries_.pop_front()) {
-      tree.insert_entries(remaining_entries_.front());
-    }
+  char* bytes = nullptr;
+  memtable.Allocate(encoder->get_bytes().size(), &bytes);
+  std::ranges::copy(encoder->get_bytes(), bytes);
+  entries_.clear();
+  for (const size_t offset : encoder->get_offsets()) {
+    entries_.push_back(bytes + offset);
+  }
+  if (pool_ == nullptr) {
+    return tree.insert_entries(entries_);
+  }
+  std::deque<std::vector<MemtableTree::Entry>> remaining_entries;  // Of each job.
+  for (std::span entries(entries_); !entries.empty();) {
+    const std::span part = entries.first(std::min(entries.size(), kJobEntryCount));
+    pool_->submit_job(
+        [&tree, part, &output = remaining_entries.emplace_back()](size_t thread_index) {
+          tree.insert_entries_concurrently(part, thread_index, output);
+        });
+    entries = entries.subspan(part.size());
+  }
+  pool_->wait_for_jobs();
+  for (const std::vector<MemtableTree::Entry>& entries : remaining_entries) {
+    tree.insert_entries(entries);
   }
 }
 
-void MemtableFactory::submit_entries(MemtableTree& tree) {
-  pool_->submit_job([&tree, &remaining_entries = remaining_entries_.emplace_back(),
-                     entries = std::span(entries_).subspan(submitted_count_)](size_t thread_index) {
-    tree.insert_entries_concurrently(entries, thread_index, remaining_entries);
-  });
-  submitted_count_ = entries_.size();
+uint64_t measure_memtable_range(rocksdb::DB& database, const rocksdb::Range& range) {
+  uint64_t unused_count = 0;
+  uint64_t unused_size = 0;
+  measured_size = 0;
+  database.GetApproximateMemTableStats(range, &unused_count, &unused_size);
+  return measured_size;
 }
 
 }  // namespace walshift::storage

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <rocksdb/db.h>
 #include <rocksdb/memtablerep.h>
 
-#include <deque>
 #include <vector>
 
+#include "storage/entry_encoder.h"
 #include "storage/memtable_tree.h"
 
 namespace walshift::storage {
@@ -21,22 +22,23 @@ class MemtableFactory final : public rocksdb::MemTableRepFactory {
                                           const rocksdb::SliceTransform*,
                                           rocksdb::Logger*) override;
 
-  // Announces that the next write begins with `count` operations on ascending keys. `pool`, unless
-  // it is null, inserts them while RocksDB still encodes the later ones. All are in the tree when
-  // RocksDB has passed the last, and so before it publishes the write (journal/parallel-replay.md).
-  void expect_sorted_entries(size_t count, ForkJoinPool* pool);
+  // Adds `entries`, whose keys must ascend, to the next write. They bypass RocksDB's code for each
+  // key, and need the sequence number of that write's first operation, which must not erase a
+  // range. All are in the tree before RocksDB publishes the write. `pool`, unless it is null,
+  // shares the work (journal/parallel-replay.md). Null `entries` cancel this.
+  void attach_entries(const EntryEncoder* entries, ForkJoinPool* pool);
 
   // For the memtables.
-  void add_entry(MemtableTree& tree, MemtableTree::Entry entry);
+  void insert_attached_entries(rocksdb::MemTableRep& memtable, MemtableTree& tree);
 
  private:
-  void submit_entries(MemtableTree& tree);
-
+  const EntryEncoder* attached_entries_ = nullptr;
   ForkJoinPool* pool_ = nullptr;
-  size_t expected_count_ = 0;
-  size_t submitted_count_ = 0;
   std::vector<MemtableTree::Entry> entries_;
-  std::deque<std::vector<MemtableTree::Entry>> remaining_entries_;  // Of each job.
 };
+
+// Returns the bytes of `range` in the memtables of `database`. RocksDB's own estimate is limited by
+// its count of entries, which omits the attached ones.
+uint64_t measure_memtable_range(rocksdb::DB& database, const rocksdb::Range& range);
 
 }  // namespace walshift::storage

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdio>
+#include <cstring>
 
 #include "common/bytes.h"
 #include "common/check.h"
@@ -105,8 +106,10 @@ class WarningLogger final : public rocksdb::Logger {
   void Logv(const char* format, va_list arguments) override {
     std::array<char, 1024> line;
     std::vsnprintf(line.data(), line.size(), format, arguments);
-    // RocksDB opens each ingested file once before the manifest has its id.
-    if (std::string_view(line.data()).find("opened without unique ID") == std::string_view::npos) {
+    // RocksDB opens each ingested file once before the manifest has its id, and does not count the
+    // entries of MemtableFactory::attach_entries.
+    if (std::strstr(line.data(), "opened without unique ID") == nullptr &&
+        std::strstr(line.data(), "entries in memtables, but read") == nullptr) {
       log_warning("row store: {}", line.data());
     }
   }
@@ -173,7 +176,8 @@ rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) 
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache_bytes)));
   options.write_buffer_size = memtable_bytes;
   options.memtable_factory = std::make_shared<MemtableFactory>();
-  options.max_write_buffer_number = 4;
+  options.flush_verify_memtable_count = false;  // See MemtableFactory::attach_entries.
+  options.max_write_buffer_number = kDelayMemtableCount + 1;
   options.allow_concurrent_memtable_write = false;
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;

@@ -21,6 +21,7 @@
 #include "storage/block_loader.h"
 #include "storage/block_repair.h"
 #include "storage/compaction_reserver.h"
+#include "storage/entry_encoder.h"
 #include "storage/file_ingester.h"
 #include "storage/hot_set.h"
 #include "storage/key_filter.h"
@@ -36,7 +37,6 @@
 #include "storage/scan_permit.h"
 #include "storage/table_partitioner.h"
 #include "storage/value_cache.h"
-#include "storage/write_batch_encoder.h"
 #include "storage/write_pacer.h"
 
 namespace walshift::storage {
@@ -138,8 +138,10 @@ bool read_stored_value(rocksdb::DB& database, const rocksdb::Snapshot* snapshot,
 
 rocksdb::Status estimate_stored_size(rocksdb::DB& database, const KeyRange& range, uint64_t& size) {
   const rocksdb::Range bounds(range.begin, range.end);
-  return database.GetApproximateSizes({.include_memtables = true}, database.DefaultColumnFamily(),
-                                      &bounds, 1, &size);
+  const uint64_t unflushed_size = measure_memtable_range(database, bounds);
+  const rocksdb::Status status = database.GetApproximateSizes(&bounds, 1, &size);
+  size += unflushed_size;
+  return status;
 }
 
 // Reduces a batch to one RocksDB operation per key where it can, and keeps the caches current.
@@ -189,25 +191,26 @@ class Store::Writer {
       key_filter_.remove_tables({{make_prefix_range(get_table_prefix(range.begin))}});
     }
     expand_small_erased_ranges(database_, batch);
-    WriteBatchEncoder encoder(batch.get_size(), batch.get_mutations().size() + 1);
-    encoder.add_put(kAppliedLsnKey, {applied_lsn, {}});
+    const Sequence initial_sequence = database_.GetLatestSequenceNumber();
+    encoder_.begin_write(initial_sequence + 1);
     ForkJoinPool* pool =
         batch.get_mutations().size() >= kMinParallelCount && pool_.has_helpers() ? &pool_ : nullptr;
     batch.sort_mutations(pool);
     rewritten_size_ = 0;
-    batch.visit_keys([&](std::span<const Mutation> mutations) { add_key(mutations, encoder); });
-    rocksdb::WriteBatch output = encoder.finish_batch();
-    memtable_factory_.expect_sorted_entries(output.Count(), pool);
+    batch.visit_keys([&](std::span<const Mutation> mutations) { add_key(mutations, encoder_); });
+    rocksdb::WriteBatch output;
+    encode_versioned_value({applied_lsn, {}}, value_);
+    check_status(output.Put(kAppliedLsnKey, value_), "write");
     for (const KeyRange& range : batch.get_erased_ranges()) {
       check_status(output.DeleteRange(range.begin, range.end), "write");
     }
     const std::optional<Sequence> previous_sequence =
         !batch.get_erased_ranges().empty() && can_unlink_files_(applied_lsn)
-            ? std::optional(database_.GetLatestSequenceNumber())
+            ? std::optional(initial_sequence)
             : std::nullopt;
     reclaimer_.save_ranges(batch.get_erased_ranges(), previous_sequence,
                            batch.get_compacted_ranges(), output);
-    const Sequence sequence = database_.GetLatestSequenceNumber() + output.Count();
+    const Sequence sequence = initial_sequence + output.Count();
     range_cache_.get_gaps().begin_write(batch.get_mutations(), sequence);
     range_cache_.get_gaps().erase_gaps(batch.get_loaded_ranges());
     cache_.begin_write(batch, sequence);
@@ -215,6 +218,8 @@ class Store::Writer {
     options.disableWAL = true;
     rocksdb::Status status;
     is_writing_.store(true, std::memory_order_relaxed);
+    memtable_factory_.attach_entries(&encoder_, pool);
+    const absl::Cleanup detach = [this] { memtable_factory_.attach_entries(nullptr, nullptr); };
     // After a sync or a rename has failed for lack of space, RocksDB rejects writes until it finds
     // space.
     while ((status = database_.Write(options, &output)).IsNoSpace()) {
@@ -223,7 +228,7 @@ class Store::Writer {
     is_writing_.store(false, std::memory_order_relaxed);
     check_status(status, "write");
     WALSHIFT_CHECK(database_.GetLatestSequenceNumber() == sequence);
-    pacer_.record_write(output.GetDataSize());
+    pacer_.record_write(output.GetDataSize() + encoder_.get_bytes().size());
     key_filter_.apply_writes(batch, sequence);
     cache_.get_budget().set_reserved_size(key_filter_.get_memory_size() +
                                           pacer_.get_excess_memtable_size());
@@ -288,7 +293,7 @@ class Store::Writer {
                 format_lsn(patch.lsn));
   }
 
-  void add_key(std::span<const Mutation> mutations, WriteBatchEncoder& output) {
+  void add_key(std::span<const Mutation> mutations, EntryEncoder& output) {
     const std::string_view key = mutations.front().key;
     if (mutations.back().type == MutationType::kErase) {
       return output.add_delete(key);
@@ -318,6 +323,7 @@ class Store::Writer {
   MemtableFactory& memtable_factory_ =
       dynamic_cast<MemtableFactory&>(*database_.GetOptions().memtable_factory);
   ForkJoinPool pool_{get_core_count() / 4};
+  EntryEncoder encoder_;
   RangeCache& range_cache_;
   ValueCache cache_;
   KeyFilter key_filter_{database_, get_store_memory_limit() / 8};
@@ -451,6 +457,8 @@ void Store::write_batch(Batch& batch, Lsn applied_lsn) {
 void Store::admit_bulk_write(size_t size) const {
   writer_->get_pacer().get_throttle().admit_write(size);
 }
+
+void Store::admit_small_write(size_t size) const { writer_->get_pacer().admit_small_write(size); }
 
 // Work that pauses at the pressure where bulk writers settle shares the capacity with them.
 bool Store::is_backlogged() const {

@@ -136,6 +136,9 @@ class Store {
   // does not delay write_batch, and with it all commits. Throws on an interrupt.
   void admit_bulk_write(size_t size) const;
 
+  // The same for any other writer, which waits only when slowing the bulk writers has not sufficed.
+  void admit_small_write(size_t size) const;
+
   // Returns true while bulk work that cannot wait in admit_bulk_write should pause.
   bool is_backlogged() const;
 

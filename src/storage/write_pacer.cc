@@ -87,6 +87,8 @@ WritePacer::WritePacer(rocksdb::DB& database, const disk::Ledger* ledger,
       memtable_size_(options.write_buffer_size),
       base_level_size_(options.max_bytes_for_level_base),
       throttle_(kMinBulkRateFactor * static_cast<double>(limiter_->GetBytesPerSecond())),
+      small_write_throttle_(kMinBulkRateFactor *
+                            static_cast<double>(limiter_->GetBytesPerSecond())),
       controller_(static_cast<double>(limiter_->GetBytesPerSecond())),
       timer_("pacer", [this] { run_timer(); }) {}
 
@@ -104,6 +106,14 @@ void WritePacer::record_write(size_t size) {
   // A fast writer fills a small memtable between two checks of the timer.
   if ((written_size_ += size) >= memtable_size_ / kChecksPerMemtable) {
     check_backlog();
+  }
+}
+
+void WritePacer::admit_small_write(size_t size) {
+  // Until then, commits do not even write the throttle's average.
+  if (throttle_.get_pressure() > 0) [[unlikely]] {
+    const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);
+    small_write_throttle_.admit_write(size);
   }
 }
 
@@ -127,6 +137,7 @@ void WritePacer::check_backlog() {
   limiter_->SetBytesPerSecond(
       static_cast<int64_t>(controller_.update_rate(backlog, elapsed_time, written_fraction)));
   throttle_.set_pressure(is_forced ? 1 : backlog.get_pressure(), elapsed_time);
+  small_write_throttle_.set_pressure(backlog.get_stall_pressure(), elapsed_time);
   excess_memtable_size_ =
       static_cast<size_t>(std::max(backlog.memtable_count - 1, 0.0)) * memtable_size_;
 }

@@ -53,6 +53,9 @@ class WritePacer {
   BulkThrottle& get_throttle() { return throttle_; }
   Backlog get_backlog() const;
 
+  // Throws on an interrupt.
+  void admit_small_write(size_t size);
+
   // Returns what flushes and compactions have begun to write.
   uint64_t get_background_write_size() const;
 
@@ -71,6 +74,7 @@ class WritePacer {
   const size_t memtable_size_;
   const size_t base_level_size_;
   BulkThrottle throttle_;
+  BulkThrottle small_write_throttle_;
   std::atomic<uint64_t> cycle_size_ = estimate_cycle_size(database_, base_level_size_);
   std::atomic<size_t> excess_memtable_size_ = 0;
   std::atomic<size_t> written_size_ = 0;  // Since the last check.

@@ -41,6 +41,7 @@ void TermLog::mark_superseded(Lsn start_lsn) {
 
 WriteTicket TermLog::admit_write(size_t size, size_t key_count) {
   if (size < kMinBulkWriteSize) [[likely]] {
+    store_.admit_small_write(size);
     return {};
   }
   const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);

@@ -9,7 +9,7 @@
 
 namespace walshift::transaction {
 
-// A smaller write set belongs to a short transaction, which admit_write never delays.
+// A smaller write set belongs to a short transaction, which only a near stall of the store delays.
 inline constexpr size_t kMinBulkWriteSize = size_t{32} << 10;
 
 // What a write holds from its admission to its append.

@@ -405,6 +405,17 @@ TEST_F(StoreTest, ReadsAreCorrectWhileTheValueCacheEvicts) {
   }
 }
 
+TEST_F(StoreTest, SizeEstimateCoversAllUnflushedEntriesOfABatch) {
+  for (int index = 0; index < 3000; ++index) {
+    const std::string key = fmt::format("{}{:04}", index < 1000 ? 'a' : 'b', index);
+    batch.add_mutation({MutationType::kPut, 1, key, std::string(index < 1000 ? 1000 : 100, 'x')});
+  }
+  store->write_batch(batch, ++lsn);
+  EXPECT_NEAR(store->estimate_size(make_prefix_range("a")), 1'000'000, 50'000);
+  EXPECT_NEAR(store->estimate_size(make_prefix_range("b")), 200'000, 50'000);
+  EXPECT_EQ(store->estimate_size(make_prefix_range("c")), 0);
+}
+
 TEST_F(StoreTest, AppliedLsnFollowsEveryBatch) {
   for (int count = 0; count < 3; ++count) {
     write_key(MutationType::kPut, "key", "value");

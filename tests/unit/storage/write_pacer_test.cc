@@ -18,6 +18,17 @@ class WritePacerTest : public testing::Test {
     limiter->Request(size, priority, nullptr);
   }
 
+  std::unique_ptr<rocksdb::DB> open_database_without_compactions() {
+    rocksdb::Options options;
+    options.create_if_missing = true;
+    options.disable_auto_compactions = true;
+    options.rate_limiter = limiter;
+    rocksdb::DB* database = nullptr;
+    WALSHIFT_CHECK(rocksdb::DB::Open(options, directory.get_path(), &database).ok());
+    return std::unique_ptr<rocksdb::DB>(database);
+  }
+
+  const TemporaryDirectory directory;
   const std::shared_ptr<rocksdb::RateLimiter> limiter = WritePacer::make_rate_limiter();
   const int64_t min_rate = limiter->GetBytesPerSecond();
 };
@@ -49,14 +60,7 @@ TEST_F(WritePacerTest, IdleTimeAllowsOnlyOneBurst) {
 
 // The rate once depended on foreground writes, so it fell while RocksDB stalled them.
 TEST_F(WritePacerTest, RateFollowsTheBacklogWithoutWrites) {
-  const TemporaryDirectory directory;
-  rocksdb::Options options;
-  options.create_if_missing = true;
-  options.disable_auto_compactions = true;
-  options.rate_limiter = limiter;
-  rocksdb::DB* opened_database = nullptr;
-  ASSERT_TRUE(rocksdb::DB::Open(options, directory.get_path(), &opened_database).ok());
-  const std::unique_ptr<rocksdb::DB> database(opened_database);
+  const auto database = open_database_without_compactions();
   const WritePacer pacer(*database);
   for (int file_count = 0; file_count < 12; ++file_count) {
     EXPECT_EQ(limiter->GetBytesPerSecond(), min_rate);
@@ -66,6 +70,25 @@ TEST_F(WritePacerTest, RateFollowsTheBacklogWithoutWrites) {
 
   ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).ok());
   EXPECT_TRUE(wait_until([&] { return limiter->GetBytesPerSecond() == min_rate; }));
+}
+
+TEST_F(WritePacerTest, SmallWritesWaitOnlyAfterBulkWritesHaveTheirMinimumRate) {
+  const auto database = open_database_without_compactions();
+  WritePacer pacer(*database);
+  // At the minimum rate, this size would take 1,000 s.
+  const auto admit_write_at = [&](uint64_t file_count) {
+    for (uint64_t count = pacer.get_backlog().level_0_file_count; count < file_count; ++count) {
+      EXPECT_TRUE(database->Put({}, "key", "value").ok() && database->Flush({}).ok());
+    }
+    EXPECT_TRUE(wait_until([&] { return pacer.get_backlog().level_0_file_count == file_count; }));
+    runtime::Task::get_current().set_statement_deadline(make_deadline(50ms));
+    const SqlState state = capture_sql_state([&] { pacer.admit_small_write(size_t{1} << 30); });
+    runtime::Task::get_current().clear_interrupts();
+    return state;
+  };
+  EXPECT_EQ(admit_write_at(kLevel0FullFileCount), "00000");
+  EXPECT_GE(pacer.get_throttle().get_pressure(), 1);
+  EXPECT_EQ(admit_write_at(kLevel0DelayFileCount - 4), "57014");
 }
 
 TEST(RateControllerTest, NeverLowersTheRateWhileBehind) {
@@ -101,6 +124,8 @@ TEST(BacklogTest, PressureIsFullBeforeRocksDbDelaysWrites) {
   EXPECT_GE(Backlog({.memtable_count = 2.8}).get_pressure(), 1);
   EXPECT_GE(Backlog({.level_0_file_count = kLevel0DelayFileCount - 2}).get_pressure(), 1);
   EXPECT_GE(Backlog({.compaction_size = 400, .cycle_size = 100}).get_pressure(), 1);
+  EXPECT_GE(Backlog({.memtable_count = 3}).get_stall_pressure(), 1);
+  EXPECT_EQ(Backlog({.memtable_count = 2.2, .compaction_size = 900}).get_stall_pressure(), 0);
 }
 
 TEST(BulkThrottleTest, RateFallsGraduallyFromTheRecentAverage) {
