@@ -20,9 +20,25 @@
 namespace walshift::storage {
 namespace {
 
+const bool noskip = getenv("NOSKIP");
 thread_local bool is_nonblocking = false;
 thread_local bool has_read_failed = false;
 thread_local BlockLoader* block_loader = nullptr;
+
+// The file from which the current lookup has last read a filter partition, and how many filters had
+// then excluded a key on this thread.
+thread_local std::shared_ptr<TableDescriptor> filter_file;
+thread_local uint64_t initial_exclusion_count = 0;
+
+// The exclusion of a later, cached filter is attributed to filter_file too, which keeps it in use.
+void set_filter_file(std::shared_ptr<TableDescriptor> file) {
+  const uint64_t exclusion_count = rocksdb::get_perf_context()->bloom_sst_miss_count;
+  if (filter_file) {
+    filter_file->get_filter_bypass().record_result(exclusion_count == initial_exclusion_count);
+  }
+  filter_file = std::move(file);
+  initial_exclusion_count = exclusion_count;
+}
 
 std::string get_errno_message() { return std::generic_category().message(errno); }
 
@@ -31,17 +47,25 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   TableFile(std::string path, int descriptor)
       : file_(std::make_shared<TableDescriptor>(std::move(path), descriptor)) {}
 
-  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions&,
+  rocksdb::IOStatus Read(uint64_t offset, size_t size, const rocksdb::IOOptions& options,
                          rocksdb::Slice* result, char* buffer,
                          rocksdb::IODebugContext*) const override {
     *result = {};
     if (!is_nonblocking) {
       return read_blocking(offset, {buffer, size}, *result);
     }
-    // RocksDB continues after a failed read of a filter, with blocks that the filter might exclude.
-    if (has_read_failed || !try_read_cached(offset, {buffer, size})) {
+    // RocksDB 7.8 reads filters without the lookup's timeout, and takes a failed read for a match.
+    const bool is_filter = block_loader != nullptr && options.timeout == 0us;
+    if (has_read_failed ||
+        (is_filter && !noskip && file_->get_filter_bypass().should_skip_read())) {
+      return rocksdb::IOStatus::IOError();
+    }
+    if (!try_read_cached(offset, {buffer, size}, is_filter)) {
       has_read_failed = true;
       return rocksdb::IOStatus::IOError();
+    }
+    if (is_filter) {
+      set_filter_file(file_);
     }
     *result = {buffer, size};
     count_activity(Activity::kBlockReads);
@@ -54,13 +78,13 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     return ::preadv2(file_->get_number(), &vector, 1, static_cast<off_t>(offset), flags);
   }
 
-  bool try_read_cached(uint64_t offset, std::span<char> output) const {
+  bool try_read_cached(uint64_t offset, std::span<char> output, bool is_filter) const {
     if (block_loader != nullptr && block_loader->try_copy_block(*file_, offset, output)) {
       return true;
     }
     const ReadTimer timer;
     const bool is_direct =
-        block_loader != nullptr && file_->should_read_directly(offset, output.size());
+        block_loader != nullptr && !is_filter && file_->should_read_directly(offset, output.size());
     if (!is_direct && read_bytes(offset, output, RWF_NOWAIT) == std::ssize(output)) {
       return true;
     }
@@ -139,13 +163,20 @@ rocksdb::Env* get_nonblocking_environment() {
   return environment;
 }
 
-NonblockingReadScope::NonblockingReadScope(BlockLoader* loader) {
-  block_loader = loader;
+NonblockingReadScope::NonblockingReadScope() {
   is_nonblocking = true;
   has_read_failed = false;
 }
 
+NonblockingReadScope::NonblockingReadScope(BlockLoader& loader, rocksdb::ReadOptions& options)
+    : NonblockingReadScope() {
+  block_loader = &loader;
+  options.io_timeout = 1s;  // Only tells filters from other blocks. TableFile does not enforce it.
+}
+
 NonblockingReadScope::~NonblockingReadScope() {
+  block_loader = nullptr;
+  set_filter_file(nullptr);
   is_nonblocking = false;
   count_activity(Activity::kBlockHits,
                  std::exchange(rocksdb::get_perf_context()->block_cache_hit_count, 0));

@@ -2,7 +2,8 @@
 
 namespace rocksdb {
 class Env;
-}
+struct ReadOptions;
+}  // namespace rocksdb
 
 // Lets an event loop read a block that the kernel has cached, without a handoff to the I/O pool.
 namespace walshift::storage {
@@ -16,8 +17,10 @@ rocksdb::Env* get_nonblocking_environment();
 // must not wait or yield during that time.
 class NonblockingReadScope {
  public:
-  // `loader`, unless it is null, supplies its blocks and records the first that is missing.
-  explicit NonblockingReadScope(BlockLoader* loader = nullptr);
+  NonblockingReadScope();
+  // For a lookup by key, which must use `options`. `loader` supplies its blocks, and records the
+  // first that is missing.
+  NonblockingReadScope(BlockLoader& loader, rocksdb::ReadOptions& options);
   NonblockingReadScope(const NonblockingReadScope&) = delete;
   NonblockingReadScope& operator=(const NonblockingReadScope&) = delete;
   ~NonblockingReadScope();

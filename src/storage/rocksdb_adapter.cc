@@ -155,7 +155,12 @@ class KeySizeBlockPolicyFactory final : public rocksdb::FlushBlockPolicyFactory 
 
 rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
   rocksdb::BlockBasedTableOptions options;
-  options.block_cache = rocksdb::NewLRUCache(cache_bytes);
+  options.block_cache = getenv("CLOCK")
+                            ? rocksdb::HyperClockCacheOptions(cache_bytes, 2048).MakeSharedCache()
+                            : rocksdb::NewLRUCache(cache_bytes * (getenv("BIG") ? 2 : 1), -1, false,
+                                                   getenv("PRI") ? 0.9 : 0.5);
+  options.index_block_restart_interval = getenv("RI") ? atoi(getenv("RI")) : 4;
+  options.enable_index_compression = false;
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   options.checksum = rocksdb::kXXH3;
   options.flush_block_policy_factory = std::make_shared<KeySizeBlockPolicyFactory>();

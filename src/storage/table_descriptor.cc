@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <vector>
 
 #include "common/descriptor_budget.h"
@@ -22,7 +23,8 @@ std::atomic<uint64_t> total_open_size = 0;
 std::atomic<size_t> direct_descriptor_count = 0;
 
 std::atomic<uint64_t>& get_direct_read_threshold() {
-  static std::atomic<uint64_t> threshold = get_machine_memory_size();
+  static std::atomic<uint64_t> threshold =
+      getenv("NODIRECT") ? UINT64_MAX : get_machine_memory_size();
   return threshold;
 }
 

@@ -1,9 +1,10 @@
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <mutex>
 #include <string>
+
+#include "storage/filter_bypass.h"
 
 namespace walshift::storage {
 
@@ -24,6 +25,7 @@ class TableDescriptor {
   const std::string& get_path() const { return path_; }
   int get_number() const { return number_; }
   uint64_t get_original_size() const { return original_size_; }
+  FilterBypass& get_filter_bypass() { return filter_bypass_; }
 
   // Returns true if the block is neither in the page cache nor was recently passed to this method,
   // and a direct read is possible. Does not wait for the disk.
@@ -40,6 +42,7 @@ class TableDescriptor {
   const std::string path_;
   const int number_;
   const uint64_t original_size_;
+  FilterBypass filter_bypass_;
   std::once_flag direct_open_flag_;
   int direct_number_ = -1;
   size_t direct_alignment_ = 0;
