@@ -51,6 +51,23 @@ A fifth updated one row every 50 ms, timed from its schedule. Row counts were ch
 The load is 7-15% slower in the second series, and about a fifth in the first. Whether that is the work that the
 old build piles up, or idle compaction threads, was not examined. The scale model shared the six cores in both.
 
+## A load in small transactions
+
+Transactions under 32 KiB were never slowed. They now have a second throttle of the same kind, which begins where the first reaches its minimum
+rate. Its waits are proportional to the size, so a loader's commit of 12 KB waits far longer than an update of one row. RocksDB's own limits
+moved from 32 files and 3 memtables to 42 and 4, to leave that throttle a range.
+
+96 sessions inserted ten rows of 1 KB with three random keys per transaction for 30 s, with `memory_budget = 16MB`, so that they have more than a
+memtable in flight. Both testing builds ran at once, at load averages of 74-125. One run each, with row counts checked:
+
+| Build | Rows/s | Slowest read; update, ms | RocksDB's stall messages: level 0; memtables |
+|---|---|---|---|
+| 4403c5f0 | 14,400; 19,700 | 877, 1,086; 4,088, 1,825 | 63, 127; 216, 237 |
+| The throttle, with the limit of 3 memtables | 13,600 | 194; 301 | 0; 145 |
+| With 4 (chosen) | 18,100 | 87; 172 | 0; 9 |
+
+With 32 sessions and 32 MB, the old build logged three stalls and the new one none.
+
 ## The scale model
 
 `bench/scale_model.cc`, divisor 1,024, on tmpfs. A turnover writes a tenth of the store, which is what the level

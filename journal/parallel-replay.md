@@ -75,6 +75,23 @@ The target is **missed** by a factor of two to three.
 
 The replication thread took at most 0.3 µs per row here, and was not changed.
 
+## Bypassing RocksDB's insertion
+
+The keys of a batch differ, so they can share one sequence number. RocksDB now writes only the applied LSN, and the memtable adds the batch's
+entries inside that insertion, after one `memcpy` into its arena. RocksDB's count of entries is then too low. Its flushes no longer verify that
+count, and size estimates sum the entries themselves. The `WriteBatch` encoder is gone.
+
+`bench.apply --catch-up --intervals 1 --seconds 4` on 16 cores of a quiet VM, in three alternating runs with checked row counts:
+
+| | 4403c5f0 | With the bypass |
+|---|---|---|
+| Catch-up with the node's start, 1,000 rows/s | 206, 220, 224 | 282, 261, 288 |
+| Its replay thread; helpers; flushes, µs per row | 3.7-3.9; 2.8-2.9; 3.4-3.7 | 2.9-3.1; 2.0-2.1; 3.5-3.8 |
+| 16 sessions inserting, 1,000 rows/s | 89, 93, 86 | 117, 97, 106 |
+
+The target is still **missed**. A flush now takes longer than replay, and one thread compacts level 0 at 7 µs per row or more, so a pipeline of
+decoding and writing would raise only the rate of a short catch-up. It was not built.
+
 ## An open doubt
 
 After the doubled limit was reverted, the slowest order beside batch imports still took 177-208 ms, against 85-127 ms with

@@ -33,15 +33,12 @@ constexpr Duration kBatchInterval = 200us;
 // A thread can submit 60,000 to 160,000 reads per second.
 constexpr size_t kCoresPerRing = 8;
 
-const size_t getenv_full = getenv("OFFLOAD") ? atoi(getenv("OFFLOAD")) : kMaxActiveCount;
-
 struct Request {
   int descriptor = -1;
   uint64_t offset = 0;
   std::span<char> buffer;
   size_t lane_index = 0;
   std::shared_ptr<runtime::Task> task;
-  ReadStep* step = nullptr;
   TimePoint start_time;
   ssize_t result = 0;
   std::atomic<bool> is_done = false;
@@ -50,7 +47,7 @@ struct Request {
 // An io_uring instance and the thread that owns it, which the first request starts.
 class Ring {
  public:
-  bool is_full() const { return request_count_.load(std::memory_order_relaxed) >= (getenv_full); }
+  bool is_full() const { return request_count_.load(std::memory_order_relaxed) >= kMaxActiveCount; }
 
   // Returns false if the thread is not running yet, or cannot run.
   bool try_submit(Request& request) {
@@ -101,21 +98,6 @@ class Ring {
     ReadTimer timer;
     while (true) {
       prepare_requests();
-      const bool was_empty = new_requests_.empty();
-      {
-        runtime::WakeupList wakeups;
-        for (Request* request : new_requests_) {
-          if (request->step != nullptr) {
-            advance_request(*request, 0, wakeups);
-          } else {
-            start_read(*request);
-          }
-        }
-        new_requests_.clear();
-      }
-      if (active_requests_.empty() && !was_empty) {
-        continue;
-      }
       if (active_requests_.empty()) {
         timer.set_start_time(kNoDeadline);
         task.park();
@@ -133,43 +115,24 @@ class Ring {
     for (size_t index = 0; index < waiting_requests_.size(); ++index) {
       for (std::deque<Request*>& requests = waiting_requests_[index];
            !requests.empty() && active_counts_[index] < kMaxActiveCount; requests.pop_front()) {
-        new_requests_.emplace_back(requests.front())->start_time = now;
+        Request& request = *active_requests_.emplace_back(requests.front());
+        request.start_time = now;
         ++active_counts_[index];
+        io_uring_sqe* entry = ::io_uring_get_sqe(&ring_);
+        ::io_uring_prep_read(entry, request.descriptor, request.buffer.data(),
+                             request.buffer.size(), request.offset);
+        ::io_uring_sqe_set_data(entry, &request);
       }
     }
-    is_idle_ = active_requests_.empty() && new_requests_.empty();
-  }
-
-  void start_read(Request& request) {
-    active_requests_.push_back(&request);
-    io_uring_sqe* entry = ::io_uring_get_sqe(&ring_);
-    ::io_uring_prep_read(entry, request.descriptor, request.buffer.data(), request.buffer.size(),
-                         request.offset);
-    ::io_uring_sqe_set_data(entry, &request);
-  }
-
-  void advance_request(Request& request, ssize_t result, runtime::WakeupList& wakeups) {
-    if (const auto operation = request.step != nullptr ? (*request.step)(result) : std::nullopt) {
-      request.descriptor = operation->descriptor;
-      request.offset = operation->offset;
-      request.buffer = operation->buffer;
-      return start_read(request);
-    }
-    --active_counts_[request.lane_index];
-    wakeups.add_task(std::move(request.task));
-    request.result = result;
-    request.is_done.store(true, std::memory_order_release);  // Its task may now destroy it.
-    request_count_.fetch_sub(1, std::memory_order_relaxed);
+    is_idle_ = active_requests_.empty();
   }
 
   // After an error, the entries that the kernel has not taken stay in the queue for the next call.
   void submit_and_wait() {
     __kernel_timespec timeout{.tv_nsec = kBatchInterval / 1ns};
     io_uring_cqe* completion = nullptr;
-    static const bool linger = getenv("LINGER");
-    ::io_uring_submit_and_wait_timeout(
-        &ring_, &completion, active_requests_.size() + (linger && active_requests_.size() > 1),
-        &timeout, nullptr);
+    ::io_uring_submit_and_wait_timeout(&ring_, &completion, active_requests_.size(), &timeout,
+                                       nullptr);
   }
 
   void finish_requests() {
@@ -180,9 +143,13 @@ class Ring {
     for (const io_uring_cqe* completion : std::span(completions).first(count)) {
       auto& request = *static_cast<Request*>(::io_uring_cqe_get_data(completion));
       std::erase(active_requests_, &request);
-      advance_request(request, completion->res, wakeups);
+      --active_counts_[request.lane_index];
+      wakeups.add_task(std::move(request.task));
+      request.result = completion->res;
+      request.is_done.store(true, std::memory_order_release);  // Its task may now destroy it.
     }
     ::io_uring_cq_advance(&ring_, count);
+    request_count_.fetch_sub(count, std::memory_order_relaxed);
   }
 
   AdaptiveMutex mutex_;
@@ -195,15 +162,14 @@ class Ring {
   // Only the thread uses these.
   io_uring ring_{};
   std::vector<Request*> active_requests_;  // Oldest first.
-  std::vector<Request*> new_requests_;
   std::array<size_t, 2> active_counts_{};
 };
 
 // Prefers the first rings, so that their batches are large.
 Ring& choose_ring(uint64_t offset) {
   // Never destroyed, because the threads are detached.
-  static auto& rings = *new std::vector<Ring>(
-      std::max<size_t>(get_core_count() / (getenv("OFFLOAD") ? 2 : kCoresPerRing), 1));
+  static auto& rings =
+      *new std::vector<Ring>(std::max<size_t>(get_core_count() / kCoresPerRing, 1));
   const auto ring = std::ranges::find_if_not(rings, &Ring::is_full);
   return ring != rings.end() ? *ring : rings[offset / 4096 % rings.size()];
 }
@@ -220,18 +186,6 @@ ssize_t read_on_io_pool(int descriptor, uint64_t offset, std::span<char> buffer)
 }
 
 }  // namespace
-
-bool try_run_on_reader(ReadStep step) {
-  runtime::Task& task = runtime::Task::get_current();
-  const bool is_transaction = task.get_effective_class() == runtime::WorkloadClass::kTransaction;
-  Request request{-1, 0, {}, is_transaction ? 0U : 1U, task.shared_from_this(), &step};
-  if (!choose_ring(reinterpret_cast<uintptr_t>(&task) * 2654435761U).try_submit(request)) {
-    return false;
-  }
-  task.wait_until([&] { return request.is_done.load(std::memory_order_acquire); }, kNoDeadline,
-                  runtime::Interrupts::kNone);
-  return true;
-}
 
 ssize_t read_asynchronously(int descriptor, uint64_t offset, std::span<char> buffer) {
   runtime::Task& task = runtime::Task::get_current();

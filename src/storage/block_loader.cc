@@ -31,9 +31,9 @@ void BlockLoader::record_miss(std::shared_ptr<TableDescriptor> file, uint64_t of
   blocks_.push_back({std::move(file), offset, size, is_direct});
 }
 
-std::optional<ReadOperation> BlockLoader::prepare_read() {
+bool BlockLoader::load_missed_block() {
   if (blocks_.empty() || blocks_.back().buffer != nullptr) {
-    return std::nullopt;
+    return false;
   }
   Block& block = blocks_.back();
   const size_t alignment = block.is_direct ? block.file->get_direct_alignment() : 1;
@@ -41,28 +41,21 @@ std::optional<ReadOperation> BlockLoader::prepare_read() {
   const size_t read_size = (leading_size + block.size + alignment - 1) / alignment * alignment;
   size_t capacity = read_size + alignment - 1;
   if ((buffer_size_ += capacity) > kMaxBufferSize) {
-    return std::nullopt;
+    return false;
   }
   block.buffer = std::make_unique_for_overwrite<char[]>(capacity);
   void* start = block.buffer.get();
   const std::span output(static_cast<char*>(std::align(alignment, read_size, start, capacity)),
                          read_size);
-  pending_bytes_ = output.data() + leading_size;
-  min_read_size_ = leading_size + block.size;
-  return ReadOperation{block.is_direct ? block.file->get_direct_number() : block.file->get_number(),
-                       block.offset - leading_size, output};
-}
-
-bool BlockLoader::finish_read(ssize_t result) {
-  blocks_.back().bytes = pending_bytes_;
-  return result >= static_cast<ssize_t>(min_read_size_);
-}
-
-bool BlockLoader::load_missed_block() {
-  const auto operation = prepare_read();
   const runtime::WaitScope scope(runtime::WaitEvent::kRowRead);
-  return operation && finish_read(read_asynchronously(operation->descriptor, operation->offset,
-                                                      operation->buffer));
+  const int descriptor =
+      block.is_direct ? block.file->get_direct_number() : block.file->get_number();
+  if (read_asynchronously(descriptor, block.offset - leading_size, output) <
+      static_cast<ssize_t>(leading_size + block.size)) {
+    return false;
+  }
+  block.bytes = output.data() + leading_size;
+  return true;
 }
 
 }  // namespace walshift::storage

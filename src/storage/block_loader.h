@@ -6,7 +6,6 @@
 #include <memory>
 #include <span>
 
-#include "storage/async_read.h"
 #include "storage/table_descriptor.h"
 
 namespace walshift::storage {
@@ -24,8 +23,6 @@ class BlockLoader {
   // Waits for the block of the last record_miss. Returns false if that is already loaded, too large
   // or unreadable. The lookup must then continue on the I/O pool.
   bool load_missed_block();
-  std::optional<ReadOperation> prepare_read();
-  bool finish_read(ssize_t result);
 
   bool is_last_block_direct() const { return !blocks_.empty() && blocks_.back().is_direct; }
 
@@ -40,8 +37,6 @@ class BlockLoader {
   };
 
   absl::InlinedVector<Block, 2> blocks_;
-  const char* pending_bytes_ = nullptr;
-  size_t min_read_size_ = 0;
   size_t buffer_size_ = 0;  // Of all blocks.
 };
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <rocksdb/env.h>
 #include <rocksdb/file_system.h>
+#include <rocksdb/options.h>
 #include <rocksdb/perf_context.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -20,7 +21,6 @@
 namespace walshift::storage {
 namespace {
 
-const bool noskip = getenv("NOSKIP");
 thread_local bool is_nonblocking = false;
 thread_local bool has_read_failed = false;
 thread_local BlockLoader* block_loader = nullptr;
@@ -56,8 +56,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     }
     // RocksDB 7.8 reads filters without the lookup's timeout, and takes a failed read for a match.
     const bool is_filter = block_loader != nullptr && options.timeout == 0us;
-    if (has_read_failed ||
-        (is_filter && !noskip && file_->get_filter_bypass().should_skip_read())) {
+    if (has_read_failed || (is_filter && file_->get_filter_bypass().should_skip_read())) {
       return rocksdb::IOStatus::IOError();
     }
     if (!try_read_cached(offset, {buffer, size}, is_filter)) {

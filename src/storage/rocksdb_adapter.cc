@@ -155,12 +155,7 @@ class KeySizeBlockPolicyFactory final : public rocksdb::FlushBlockPolicyFactory 
 
 rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
   rocksdb::BlockBasedTableOptions options;
-  options.block_cache = getenv("CLOCK")
-                            ? rocksdb::HyperClockCacheOptions(cache_bytes, 2048).MakeSharedCache()
-                            : rocksdb::NewLRUCache(cache_bytes * (getenv("BIG") ? 2 : 1), -1, false,
-                                                   getenv("PRI") ? 0.9 : 0.5);
-  options.index_block_restart_interval = getenv("RI") ? atoi(getenv("RI")) : 4;
-  options.enable_index_compression = false;
+  options.block_cache = rocksdb::NewLRUCache(cache_bytes);
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   options.checksum = rocksdb::kXXH3;
   options.flush_block_policy_factory = std::make_shared<KeySizeBlockPolicyFactory>();
@@ -169,6 +164,9 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t cache_bytes) {
   options.pin_l0_filter_and_index_blocks_in_cache = true;
   options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   options.partition_filters = true;
+  // Shared prefixes shrink an index in the cache too, and a miss then needs no decompression.
+  options.index_block_restart_interval = 4;
+  options.enable_index_compression = false;
   return options;
 }
 

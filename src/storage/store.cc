@@ -85,32 +85,6 @@ Lsn read_closed_store_lsn(const Path& directory, bool tolerates_damage) {
 bool try_read_without_blocking(rocksdb::DB& database, rocksdb::ReadOptions options,
                                std::string_view key, std::string& value, rocksdb::Status& status) {
   BlockLoader loader;
-  static const bool offload = getenv("OFFLOAD");
-  bool is_done = false, is_first = true;
-  if (offload && try_run_on_reader([&](ssize_t result) -> std::optional<ReadOperation> {
-        if (!std::exchange(is_first, false) && !loader.finish_read(result)) {
-          return std::nullopt;
-        }
-        options.fill_cache = !loader.is_last_block_direct();
-        const NonblockingReadScope scope(loader, options);
-        status = database.Get(options, key, &value);
-        if (!scope.has_failed_read()) {
-          is_done = status.ok() || status.IsNotFound();
-          return std::nullopt;
-        }
-        return loader.prepare_read();
-      })) {
-    return is_done;
-  }
-  static const bool stage = getenv("STAGE");
-  if (stage) {
-    runtime::Task::get_current().yield_to_batch();
-  }
-  const absl::Cleanup c = [] {
-    if (stage) {
-      runtime::Task::get_current().yield_to_batch();
-    }
-  };
   do {
     options.fill_cache = !loader.is_last_block_direct();
     const NonblockingReadScope scope(loader, options);

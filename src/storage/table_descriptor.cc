@@ -23,8 +23,7 @@ std::atomic<uint64_t> total_open_size = 0;
 std::atomic<size_t> direct_descriptor_count = 0;
 
 std::atomic<uint64_t>& get_direct_read_threshold() {
-  static std::atomic<uint64_t> threshold =
-      getenv("NODIRECT") ? UINT64_MAX : get_machine_memory_size();
+  static std::atomic<uint64_t> threshold = get_machine_memory_size();
   return threshold;
 }
 

@@ -2,18 +2,22 @@
 #include <gtest/gtest.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/table.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <array>
 #include <random>
 
+#include "common/activity_counters.h"
 #include "common/crypto.h"
 #include "common/memory_budget.h"
 #include "runtime/event_loop.h"
 #include "storage/async_read.h"
 #include "storage/batch.h"
 #include "storage/read_timer.h"
+#include "storage/rocksdb_adapter.h"
 #include "storage/store.h"
 #include "storage/table_descriptor.h"
 #include "tests/unit/common/test_support.h"
@@ -184,6 +188,38 @@ TEST_P(UncachedReadTest, ReportsCorruptAndTruncatedBlocks) {
     ASSERT_TRUE(store.read_value(nullptr, make_key(601), value));
     EXPECT_EQ(value, values[601]);
   });
+}
+
+// Without a block cache, each lookup in a table file reads its filter, its index and a data block.
+TEST(FilterBypassTest, SkipsAFilterOnlyWhileAllKeysMatchIt) {
+  constexpr int kLookupCount = 320;
+  const TemporaryDirectory directory;
+  rocksdb::Options options = make_rocksdb_options({});
+  auto& table_options = *options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>();
+  table_options.block_cache->SetCapacity(0);
+  table_options.pin_l0_filter_and_index_blocks_in_cache = false;
+  rocksdb::DB* opened_database = nullptr;
+  throw_on_failure(rocksdb::DB::Open(options, directory.get_path(), &opened_database), "open");
+  const std::unique_ptr<rocksdb::DB> database(opened_database);
+  for (int index = 0; index <= kLookupCount; ++index) {
+    throw_on_failure(database->Put({}, fmt::format("k{:04}", index), "value"), "write");
+  }
+  throw_on_failure(database->Flush({}), "flush");
+
+  const auto measure_reads_per_lookup = [&](bool is_present) {
+    const uint64_t initial_count = compute_activity_totals().database[Activity::kBlockReads];
+    runtime::run_concurrently(1, [&](runtime::EventLoop&, size_t) {
+      std::string value;
+      for (int index = 0; index < kLookupCount; ++index) {
+        const std::string key = fmt::format("k{:04}{}", index, is_present ? "" : "x");
+        ASSERT_EQ(read_stored_value(*database, nullptr, key, value), is_present);
+      }
+    });
+    const uint64_t count = compute_activity_totals().database[Activity::kBlockReads];
+    return static_cast<double>(count - initial_count) / kLookupCount;
+  };
+  EXPECT_NEAR(measure_reads_per_lookup(/*is_present=*/true), 2.2, 0.15);
+  EXPECT_NEAR(measure_reads_per_lookup(/*is_present=*/false), 1.1, 0.15);
 }
 
 INSTANTIATE_TEST_SUITE_P(PageCacheAndDirect, UncachedReadTest, testing::Bool());
