@@ -24,6 +24,17 @@ gateway. A gateway runs on its clients' host, so it can avoid TCP. It cannot do 
 A Unix-domain socket reports that it is writable whenever its peer has read. Sockets therefore subscribe to that event only
 when a task first waits for it.
 
+## Result
+
+CPU time per basket transaction, from three runs of each at the same time, with a testing build on a saturated machine and checked results:
+
+| Transport | Gateway, us | Load generator, us |
+|---|---|---|
+| TCP | 88; 78; 85 | 48; 42; 45 |
+| Unix-domain socket | 65; 65; 65 | 30; 31; 31 |
+
+In one run of the reference setup, each gateway used 1.05 cores instead of 1.3.
+
 ## What stands in the way
 
 Each statement still needs one `recv` and one `send`, because each client has its own socket and waits for each response.

@@ -44,6 +44,23 @@ The former primary spent 30-50 us on each session that it ended, half of it in t
 - **Statistics.** A new primary analyzed every due table at once, with 0.3 cores in the reference setup. Large tables that
   have statistics now wait 32 s.
 
+## Result
+
+One run in the reference setup, with cached data, 45,000/s and 2,400 of 5,000 sessions. The build also had that day's other
+changes, among them the placement of threads.
+
+| Slowest transaction | Hold | Until writes were accepted | 1,939 sessions had resumed | All 2,400 |
+|---|---|---|---|---|
+| 262 ms, against 1,495 ms before | 53 ms | 13 ms later | 50 ms after that | Within 100 ms |
+
+**The bound of 200 ms is missed.** Phases without a switchover had maxima of 203-304 ms in that run, so this setup cannot show
+it. The hold and the resumptions are now the largest parts.
+
+The gain of each change in latency is not known. Alternating runs on one machine, at a load average of 76-137, exceeded the bound
+before any switchover: the maxima were 373 and 1,682 ms without the changes, and 2,090 and 2,250 ms with them, where the second
+before had 2,641 and 692 ms. The checker found no violation in those runs, each of which also killed the primary. The return to
+the latency target after the loss of a zone, and direct sessions, were not measured again.
+
 ## Not built
 
 | Option | Why not |
