@@ -33,8 +33,6 @@ CPU time per basket transaction, from three runs of each at the same time, with 
 | TCP | 88; 78; 85 | 48; 42; 45 |
 | Unix-domain socket | 65; 65; 65 | 30; 31; 31 |
 
-In one run of the reference setup, each gateway used 1.05 cores instead of 1.3.
-
 ## What stands in the way
 
 Each statement still needs one `recv` and one `send`, because each client has its own socket and waits for each response.
