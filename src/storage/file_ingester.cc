@@ -296,6 +296,8 @@ void FileIngester::write_entries(const Job& job) {
   constexpr size_t kBatchSize = size_t{64} << 10;
   rocksdb::WriteBatch batch;
   const auto write_batch = [&] {
+    // With one more unflushed memtable, RocksDB would delay the commits too.
+    wait_for_flushes(job, /*max_memtable_count=*/1);
     rocksdb::WriteOptions options;
     options.disableWAL = true;
     const SequenceLock lock(*this);
@@ -314,9 +316,14 @@ void FileIngester::write_entries(const Job& job) {
 // After a failed write, Flush makes the memtable immutable, but does not wait for its file.
 void FileIngester::flush_memtables(const Job& job) {
   check_status(database_.Flush({}), "load");
-  for (uint64_t count = 1; count > 0 && !job.is_cancelled;) {
+  wait_for_flushes(job, /*max_memtable_count=*/0);
+}
+
+void FileIngester::wait_for_flushes(const Job& job, uint64_t max_memtable_count) const {
+  uint64_t count = 0;
+  while (database_.GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &count) &&
+         count > max_memtable_count && !job.is_cancelled) {
     runtime::sleep_for(10ms, runtime::Interrupts::kNone);
-    database_.GetIntProperty(rocksdb::DB::Properties::kNumImmutableMemTable, &count);
   }
 }
 

@@ -93,6 +93,7 @@ class FileIngester {
   bool can_ingest_files() const;
   void write_entries(const Job& job);
   void flush_memtables(const Job& job);
+  void wait_for_flushes(const Job& job, uint64_t max_memtable_count) const;
   bool try_request_flush(Lsn lsn);
   void load_shared_keys(const Job& job, const Path& path);
   bool write_file(const Job& job, const Path& path) const;

@@ -31,11 +31,10 @@ Write make_write(const Write& block, std::string_view key, std::string_view valu
 }  // namespace
 
 size_t SpillBlocks::choose_block_size() const {
-  constexpr size_t kMinSize = size_t{8} << 10;
   constexpr size_t kMaxSize = size_t{1} << 20;
   // The size doubles each time the index has grown by this much.
   const size_t step_size = get_work_memory_limit() / 128;
-  return std::min(kMaxSize, kMinSize << std::min<size_t>(memory_.get_size() / step_size, 16));
+  return std::min(kMaxSize, kMinBlockSize << std::min<size_t>(memory_.get_size() / step_size, 16));
 }
 
 bool SpillBlocks::can_add_run(const BlockRun& run) const {
@@ -202,7 +201,7 @@ SpillBlocks::RunIterator::RunIterator(const SpillBlocks& blocks, size_t run_inde
       is_forward_(direction == storage::Direction::kForward),
       write_count_(write_count),
       range_(std::move(range)),
-      records_(blocks.file_) {
+      records_(blocks.file_, kReadSize) {
   load_blocks();
 }
 

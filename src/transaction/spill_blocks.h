@@ -51,6 +51,9 @@ class SpillBlocks {
                                 size_t write_count) const;
 
  private:
+  static constexpr size_t kMinBlockSize = size_t{4} << 10;
+  static constexpr size_t kReadSize = 2 * kMinBlockSize;  // A block ends after that size.
+
   struct Block {
     std::string first_key;
     std::string last_key;
@@ -83,7 +86,7 @@ class SpillBlocks {
 // Looks up keys, fastest in ascending order. Not thread-safe.
 class SpillBlocks::Finder {
  public:
-  explicit Finder(const SpillBlocks& blocks) : blocks_(blocks), records_(blocks.file_) {}
+  explicit Finder(const SpillBlocks& blocks) : blocks_(blocks), records_(blocks.file_, kReadSize) {}
 
   // Returns null if no block has `key`. The result is valid until the next call.
   const Write* find_write(std::string_view key);

@@ -9,6 +9,7 @@ namespace {
 
 // The record's size, the complement of that, and the record's checksum.
 constexpr size_t kHeaderSize = 3 * sizeof(uint32_t);
+constexpr size_t kSequentialReadSize = size_t{256} << 10;
 
 uint32_t compute_record_checksum(std::string_view record, uint64_t offset) {
   return static_cast<uint32_t>(compute_checksum(record, offset));
@@ -57,11 +58,14 @@ void SpillFile::truncate(uint64_t offset) {
 }
 
 std::string_view SpillFile::Reader::read_record(uint64_t& offset) {
-  ByteReader header(read_bytes(offset, kHeaderSize));
+  const bool is_sequential =
+      offset >= buffer_offset_ && offset <= buffer_offset_ + buffer_.size() + random_read_size_;
+  const size_t read_size = is_sequential ? kSequentialReadSize : random_read_size_;
+  ByteReader header(read_bytes(offset, kHeaderSize, read_size));
   // The size is verified first, because it determines an allocation.
   if (const auto size = header.read_fixed<uint32_t>(); header.read_fixed<uint32_t>() == ~size) {
     const auto checksum = header.read_fixed<uint32_t>();
-    const std::string_view record = read_bytes(offset + kHeaderSize, size);
+    const std::string_view record = read_bytes(offset + kHeaderSize, size, read_size);
     if (compute_record_checksum(record, offset) == checksum) {
       offset += kHeaderSize + size;
       return record;
@@ -71,12 +75,9 @@ std::string_view SpillFile::Reader::read_record(uint64_t& offset) {
               offset);
 }
 
-std::string_view SpillFile::Reader::read_bytes(uint64_t offset, size_t size) {
-  const uint64_t buffer_end = buffer_offset_ + buffer_.size();
-  if (offset < buffer_offset_ || offset + size > buffer_end) {
-    const bool is_sequential = offset >= buffer_offset_ && offset <= buffer_end + 4096;
-    buffer_.resize(std::min(std::max(size, size_t{is_sequential ? 256U : 4U} << 10),
-                            file_.flushed_size_ - offset));
+std::string_view SpillFile::Reader::read_bytes(uint64_t offset, size_t size, size_t read_size) {
+  if (offset < buffer_offset_ || offset + size > buffer_offset_ + buffer_.size()) {
+    buffer_.resize(std::min(std::max(size, read_size), file_.flushed_size_ - offset));
     buffer_offset_ = UINT64_MAX;  // Until the read has succeeded.
     runtime::run_blocking(
         [&] { buffer_.resize(file_.file_->read_at(offset, buffer_.data(), buffer_.size())); });

@@ -13,15 +13,18 @@ class SpillFile {
   // Reads flushed records, on the I/O pool. Fastest in file order.
   class Reader {
    public:
-    explicit Reader(const SpillFile& file) : file_(file) {}
+    // A record of up to `random_read_size` bytes takes one read.
+    explicit Reader(const SpillFile& file, size_t random_read_size = size_t{4} << 10)
+        : file_(file), random_read_size_(random_read_size) {}
 
     // Returns the record at `offset`, valid until the next call, and moves `offset` past it.
     std::string_view read_record(uint64_t& offset);
 
    private:
-    std::string_view read_bytes(uint64_t offset, size_t size);
+    std::string_view read_bytes(uint64_t offset, size_t size, size_t read_size);
 
     const SpillFile& file_;
+    size_t random_read_size_;
     uint64_t buffer_offset_ = 0;
     std::string buffer_;
   };
