@@ -44,6 +44,8 @@ def test_memory_is_limited_and_returned(start_cluster):
     "CREATE TEMP TABLE other (id int) PARTITION BY HASH (id)",
     "CREATE TABLE other (LIKE scratch) PARTITION BY HASH (id);"
     "ALTER TABLE other ATTACH PARTITION scratch FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
+    "CREATE TABLE other (LIKE scratch INCLUDING ALL)",
+    "CREATE TABLE other (id int DEFAULT nextval('scratch_id_seq'))",
     "CREATE TYPE pg_temp.other AS ENUM ()",
     "CREATE PUBLICATION other FOR TABLES IN SCHEMA pg_temp",
 ])

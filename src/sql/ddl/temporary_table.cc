@@ -39,13 +39,24 @@ void check_temporary_table(const Table& table, const Catalog& catalog) {
   }
 }
 
+// A stored expression has qualified names. A string constant with this text is refused too.
+void check_permanent_expression(std::string_view expression) {
+  if (expression.find(fmt::format("{}.", kTemporarySchemaName)) != std::string_view::npos) {
+    throw_unsupported("a reference to the schema pg_temp in a permanent table");
+  }
+}
+
 void check_permanent_table(const Table& table, const Catalog& catalog) {
   for (const catalog::ViewSource& source : table.view_sources) {
     if (is_temporary_relation(source.relation_oid, catalog)) {
       throw_unsupported("a view on a temporary table");
     }
   }
+  for (const catalog::CheckConstraint& check : table.checks) {
+    check_permanent_expression(check.expression);
+  }
   for (const catalog::Column& column : table.columns) {
+    check_permanent_expression(column.default_expression);
     if (!column.is_dropped && types::is_user_type(column.type.oid) &&
         catalog.find_type_schema(column.type.oid) == kTemporarySchemaOid) {
       throw_unsupported("a column with the row type of a temporary table");
