@@ -4,6 +4,7 @@
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "sql/parser/options.h"
+#include "sql/parser/unread_fields.h"
 
 namespace walshift::server {
 namespace {
@@ -49,6 +50,7 @@ TimePoint parse_deadline(const std::string& text) {
 }
 
 WaitRequest read_request(const sql::Node& statement) {
+  sql::mark_fields_read(statement["relation"]);  // The placeholder of wait_statement.h.
   const std::string& lsn_text = statement["filename"].get_string();
   const std::optional<Lsn> target_lsn = parse_lsn(lsn_text);
   if (!target_lsn) {
