@@ -34,3 +34,6 @@ transaction delivers, so the hub now gets the new channels just before the commi
 The chunks of a large commit are held in memory until its commit record. A standby that restarts in between has lost
 some, and ends its listeners at that record. Storing them would have changed the format of open transactions for a case
 that lasts seconds.
+
+A commit of `LISTEN` or `UNLISTEN` replaces the session's whole set of channels under the hub's mutex, so 5,000 separate
+`LISTEN` commands in one session take 15 s (PostgreSQL: 0.7 s). The hub should add and remove single channels instead.
