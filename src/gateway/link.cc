@@ -14,10 +14,10 @@ constexpr Duration kBusyStatusInterval = 10ms;
 constexpr size_t kMaxUnsentSize = size_t{4} << 20;
 
 // Bounds the delay of output while input keeps arriving.
-constexpr int kMaxFramesPerRound = 256;
+constexpr int kMaxGroupsPerRound = 16;
 
 // The streams of this many frames become ready with one acquisition of the scheduler's mutex.
-constexpr int kFramesPerWakeup = 16;
+constexpr size_t kMaxGroupSize = 16;
 
 }  // namespace
 
@@ -39,20 +39,12 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
     const bool is_silent = now - input_time >= idle_timeout_.load();
     // After a pause of this process, input can be waiting although no event has reported it.
     is_readable |= is_silent;
-    runtime::WakeupList stream_wakeups;
-    for (int count = 1; count <= kMaxFramesPerRound &&
+    for (int count = 0; count < kMaxGroupsPerRound &&
                         (std::exchange(is_readable, false) || connection.has_buffered_message());
          ++count) {
-      if (const std::optional<protocol::Message> frame = connection.try_read_message()) {
-        input_time_.store(now, std::memory_order_relaxed);
-        handle_frame(*frame, callbacks, stream_wakeups);
-      }
-      if (count % kFramesPerWakeup == 0) {
-        stream_wakeups.unpark_tasks();
-        runtime::yield_after_long_step(runtime::Interrupts::kFatalOnly);
-      }
+      handle_frame_group(connection, callbacks, now);
+      runtime::yield_after_long_step(runtime::Interrupts::kFatalOnly);
     }
-    stream_wakeups.unpark_tasks();
     if (is_silent && get_input_time() != now) {
       throw Error(sql_state::kConnectionFailure, "{} has sent nothing for {} ms",
                   format_address(peer_address_), (now - input_time) / 1ms)
@@ -91,6 +83,45 @@ void Link::take_output(std::string& output) {
   } else {
     output += output_;
     output_.clear();
+  }
+}
+
+// Only the first frame can need a read, so the bodies stay valid together.
+void Link::handle_frame_group(protocol::Connection& connection, const Callbacks& callbacks,
+                              TimePoint now) {
+  absl::InlinedVector<protocol::Message, kMaxGroupSize> frames;
+  for (auto frame = connection.try_read_message(); frame;
+       frame = connection.take_buffered_message()) {
+    input_time_.store(now, std::memory_order_relaxed);
+    frames.push_back(*frame);
+    if (frames.size() == kMaxGroupSize) {
+      break;
+    }
+  }
+  if (frames.size() > 1) {
+    prefetch_streams(frames);
+  }
+  runtime::WakeupList wakeups;
+  for (const protocol::Message& frame : frames) {
+    handle_frame(frame, callbacks, wakeups);
+  }
+}
+
+// Each stream was last used on another core, and these cache misses would not overlap otherwise.
+void Link::prefetch_streams(std::span<const protocol::Message> frames) const {
+  absl::InlinedVector<const LinkStream*, kMaxGroupSize> streams;
+  const LockGuard guard(mutex_);
+  for (const protocol::Message& frame : frames) {
+    if (const auto entry = streams_.find(protocol::MessageReader(frame.body).read_varint());
+        entry != streams_.end()) {
+      prefetch_object(streams.emplace_back(entry->second));
+    }
+  }
+  for (const LinkStream* stream : streams) {
+    assume_held(stream->link_->mutex_);       // It is mutex_.
+    std::ignore = stream->task_.use_count();  // The address of the count is not accessible.
+    prefetch_bytes(stream->task_.get());
+    prefetch_bytes(stream->input_.data());
   }
 }
 

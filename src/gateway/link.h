@@ -82,6 +82,9 @@ class Link : public std::enable_shared_from_this<Link> {
                           runtime::WakeupList& wakeups) REQUIRES(mutex_);
   void handle_frame(const protocol::Message& frame, const Callbacks& callbacks,
                     runtime::WakeupList& wakeups);
+  void handle_frame_group(protocol::Connection& connection, const Callbacks& callbacks,
+                          TimePoint now);
+  void prefetch_streams(std::span<const protocol::Message> frames) const;
   void take_output(std::string& output);
 
   const runtime::Address peer_address_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/cache_line.h"
+
 namespace walshift::transaction {
 
 void apply_update(const catalog::Table& table, const ReservedUpdate& update, types::Row& values,
@@ -52,6 +54,27 @@ void ReservationSet::apply_to_row(const catalog::Table& table, std::string_view 
     for (const Escrow::Reservation& reservation : row->reservations) {
       if (reservation.write_index < write_count) {
         apply_update(table, reservation.update, values, unused_columns);
+      }
+    }
+  }
+}
+
+void ReservationSet::prefetch_rows() const {
+  constexpr size_t kMaxRowCount = 16;
+  if (rows_.size() > kMaxRowCount) {
+    return;
+  }
+  for (const auto& [key, row] : rows_) {
+    prefetch_object(&row);
+    LockTable::prefetch_entry(row.lock);
+    prefetch_object(row.reservations.data());
+  }
+  for (const auto& [key, row] : rows_) {
+    for (const Escrow::Reservation& reservation : row.reservations) {
+      prefetch_object(&LockTable::get_escrow(row.lock));
+      for (const auto& [sum, bound] : reservation.bounds) {
+        prefetch_object(&*sum);
+        prefetch_object(&*bound);
       }
     }
   }

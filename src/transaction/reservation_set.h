@@ -45,6 +45,9 @@ class ReservationSet {
   void apply_to_row(const catalog::Table& table, std::string_view key, size_t write_count,
                     types::Row& values, types::ColumnMask unused_columns = 0) const;
 
+  // Their memory was last used by earlier statements, or by other transactions.
+  void prefetch_rows() const;
+
   void cancel_from(size_t write_index);
 
   // Call it after the commit record is appended, and before any row lock is released.

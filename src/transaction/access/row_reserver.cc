@@ -155,6 +155,7 @@ void RowReserver::write_reserved_rows(RowLockMode mode) {
   if (mode == RowLockMode::kApply) {
     // As in PostgreSQL, statement_timeout does not apply to a commit.
     runtime::Task::get_current().set_statement_deadline(kNoDeadline);
+    write_state->get_reservations().prefetch_rows();
   }
   // All commits lock their rows in key order.
   for (auto& [key, row] : write_state->get_reservations().get_rows()) {
