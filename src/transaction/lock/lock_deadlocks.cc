@@ -1,6 +1,7 @@
 // The deadlock detection of LockTable.
 
 #include "transaction/lock/lock_entry.h"
+#include "transaction/lock/lock_table.h"
 
 namespace walshift::transaction {
 namespace {

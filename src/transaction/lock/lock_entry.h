@@ -1,6 +1,8 @@
 // The holders and the queue of one key. Only for the sources of LockTable.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -8,9 +10,11 @@
 #include <bit>
 
 #include "runtime/wait.h"
+#include "transaction/lock/entry_table.h"
 #include "transaction/lock/escrow.h"
-#include "transaction/lock/lock_shard.h"
-#include "transaction/lock/lock_table.h"
+#include "transaction/lock/lock_request.h"
+#include "transaction/lock/pending_version.h"
+#include "transaction/lock/row_wait_statistics.h"
 
 namespace walshift::transaction {
 
@@ -98,6 +102,15 @@ class ModeCounts {
  private:
   unsigned mask_ = 0;
   std::array<uint32_t, kModeCount> counts_{};
+};
+
+class alignas(kCacheLineSize) LockShard {
+ public:
+  AdaptiveMutex mutex;
+  EntryTable<LockEntry> entries GUARDED_BY(mutex);
+  absl::flat_hash_set<const LockEntry*> awaited_entries GUARDED_BY(mutex);
+  absl::flat_hash_map<Oid, LockWaitTotals> wait_totals GUARDED_BY(mutex);
+  RowWaitStatistics row_waits GUARDED_BY(mutex);
 };
 
 // Exists while a request references it. Guarded by the mutex of its shard.
@@ -264,7 +277,7 @@ struct LockEntry {
   }
 
   LockShard& shard;
-  // The chain of its bucket. `link` is the pointer to this entry.
+  // For EntryTable.
   LockEntry* next_entry = nullptr;
   LockEntry** link = nullptr;
   const uint64_t hash;

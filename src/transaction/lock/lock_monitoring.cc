@@ -2,6 +2,7 @@
 
 #include "transaction/lock/fast_path_locks.h"
 #include "transaction/lock/lock_entry.h"
+#include "transaction/lock/lock_table.h"
 
 namespace walshift::transaction {
 
@@ -11,7 +12,7 @@ std::vector<LockStatus> LockTable::list_locks() {
   for (LockShard& shard : shards_) {
     runtime::yield_if_due();
     const LockGuard guard(shard.mutex);
-    for (const LockEntry* entry : shard.list_entries()) {
+    for (const LockEntry* entry : shard.entries.list_entries()) {
       if (entry->is_row_lock && entry->waiting.empty() && entry->escrow == nullptr) {
         continue;
       }

@@ -116,7 +116,10 @@ std::optional<LockTable::AcquireResult> LockTable::try_acquire_lock(std::string_
   LockShard& shard = get_shard(hash);
   WakeupList wakeups;
   UniqueLock guard(shard.mutex);
-  LockEntry& entry = shard.find_or_add_entry(key, hash);
+  LockEntry* const found = shard.entries.find_entry(key, hash);
+  LockEntry& entry = found != nullptr
+                         ? *found
+                         : shard.entries.add_entry(std::make_unique<LockEntry>(shard, key, hash));
   assume_held(entry.shard.mutex);  // It is shard.mutex.
   if (entry.reference_count == 0) {
     entry.is_row_lock = options.value_buffer != nullptr;
@@ -293,7 +296,7 @@ void LockTable::release_lock(LockRequest& request) {
   }
   request.entry = nullptr;
   if (--entry.reference_count == 0) {
-    entry.shard.remove_entry(entry);
+    entry.shard.entries.remove_entry(entry);
   } else {
     entry.grant_waiters(wakeups);
   }
@@ -304,7 +307,7 @@ void LockTable::recheck_waiters(std::string_view key) {
   LockShard& shard = get_shard(hash);
   WakeupList wakeups;
   const LockGuard guard(shard.mutex);
-  if (const LockEntry* entry = shard.find_entry(key, hash)) {
+  if (const LockEntry* entry = shard.entries.find_entry(key, hash)) {
     for (LockRequest* waiter : entry->waiting) {
       recheck_waiter(*waiter, wakeups);
     }
@@ -315,7 +318,7 @@ Lsn LockTable::get_pending_lsn(std::string_view key) {
   const uint64_t hash = compute_checksum(key);
   LockShard& shard = get_shard(hash);
   const LockGuard guard(shard.mutex);
-  const LockEntry* entry = shard.find_entry(key, hash);
+  const LockEntry* entry = shard.entries.find_entry(key, hash);
   return entry != nullptr ? entry->pending_version.lsn : kInvalidLsn;
 }
 
@@ -323,7 +326,7 @@ bool LockTable::call_if_unused(std::string_view key, const std::function<bool()>
   const uint64_t hash = compute_checksum(key);
   LockShard& shard = get_shard(hash);
   const LockGuard guard(shard.mutex);
-  return shard.find_entry(key, hash) == nullptr && function();
+  return shard.entries.find_entry(key, hash) == nullptr && function();
 }
 
 std::vector<std::string> LockTable::list_used_keys(std::string_view begin, std::string_view end) {
@@ -331,7 +334,7 @@ std::vector<std::string> LockTable::list_used_keys(std::string_view begin, std::
   for (LockShard& shard : shards_) {
     runtime::yield_if_due();
     const LockGuard guard(shard.mutex);
-    for (const LockEntry* entry : shard.list_entries()) {
+    for (const LockEntry* entry : shard.entries.list_entries()) {
       if (entry->key >= begin && entry->key < end) {
         keys.push_back(entry->key);
       }
