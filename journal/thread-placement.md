@@ -39,3 +39,9 @@ of about 5%. The clients checked each response, and the tables were not checked.
 
 So B and A apply to the threads of an event loop only, and not while the mean cycle of its sessions is under a millisecond.
 Long statements always use B.
+
+## Result
+
+On the reference setup, with cached data and the unthrottled reserved basket mix, two unchecked pairs of runs gave 68,200 and
+52,700/s for 4403c5f, and 74,400 and 57,600/s for 41e0678, which has this change among others. At 45,000/s, a later build's
+session threads still waited 1.8 cores' time for a core, instead of 3.1, beside 1.3 idle and 1.0 stolen cores.

@@ -19,4 +19,5 @@ def test_only_the_wrappers_use_library_mutexes():
 
 def test_only_locks_without_a_scope_use_library_types():
     assert list_matching_files(r"std::(lock_guard|(scoped|shared|unique)_lock)") == {
-        "common/mutex.h", "node/replayer.h", "node/replayer.cc", "transaction/lock/lock_deadlocks.cc"}
+        "common/mutex.h", "node/replayer.h", "node/replayer.cc",
+        "transaction/lock/lock_deadlocks.cc"}
