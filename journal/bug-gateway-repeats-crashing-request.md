@@ -33,3 +33,7 @@ part, if one of its requests ends exactly where a read does.
 
 `test_long_pipeline_of_an_old_gateway_is_not_repeated` in `tests/known_issues/test_open_mixed_cluster_bugs.py`
 shows the repetition of a pipeline above 8 KiB.
+
+**A member that connected after the election** got no notice for up to 1 s, until the primary next read the addresses. The
+test then failed in 3 of 33 runs on a loaded machine, and in none of 60 with a pause before the crash. A primary that
+lacks an address now looks again every 20 ms.

@@ -6,7 +6,7 @@ from harness.system import run_command, wait_until
 from tests.integration.archive_support import (create_backup, get_oldest_lsn, list_archive_files,
                                                read_metric, restore_cluster, wait_for_archive,
                                                write_wal)
-from tests.integration.node_support import flip_bit, suspend_statistics, write_stable_table_file
+from tests.integration.node_support import flip_bit, suspend_statistics
 
 READ_DIGEST = "SELECT count(*), md5(string_agg(label, '' ORDER BY id)) FROM items"
 
@@ -39,7 +39,6 @@ def test_incremental_backup_copies_only_new_files(node, tmp_path):
     # RocksDB compacts a file again if a snapshot, such as that of an analysis, spanned its flush.
     suspend_statistics(node)
     insert_items(node, 50_000)
-    write_stable_table_file(node)
     full = create_backup(node, tmp_path / "full")
     insert_items(node, 100)
     incremental = create_backup(node, tmp_path / "incremental", "--previous-backup", full)

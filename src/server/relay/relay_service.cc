@@ -16,6 +16,7 @@ namespace {
 constexpr Duration kPrimaryTimeout = 5s;
 
 constexpr Duration kAddressInterval = 1s;
+constexpr Duration kMissingAddressInterval = 20ms;
 
 // Keeps the WAL from which a next primary would search for the commits of a relay's sessions.
 class RecentWalHold {
@@ -143,13 +144,18 @@ gateway::StoredBytes RelayService::store_bytes(std::string_view bytes) {
 }
 
 void RelayService::maintain_crash_notice() {
+  TimePoint deadline = kNoDeadline;
   for (uint64_t change_count = 0;;) {
-    term_change_count_.wait_for(change_count + 1,
-                                change_count == 0 ? kNoDeadline : make_deadline(kAddressInterval));
+    term_change_count_.wait_for(change_count + 1, deadline);
     change_count = term_change_count_.get_lsn();
     std::vector<std::string> addresses = list_member_addresses();
     std::erase(addresses, client_address_);
-    crash_notifier_.prepare_notice(node_.get_writable_term(), addresses);
+    const Term term = node_.get_writable_term();
+    crash_notifier_.prepare_notice(term, addresses);
+    // A member that connects just after the election can already be the next primary.
+    const bool lacks_address =
+        term != 0 && addresses.size() < node_.get_replicator().get_status().peers.size();
+    deadline = make_deadline(lacks_address ? kMissingAddressInterval : kAddressInterval);
   }
 }
 
