@@ -82,7 +82,7 @@ void TableEditor::add_constraint(const Node& constraint, const std::string& colu
         {&constraint,
          column_name.empty() ? constraint["fk_attrs"].get_strings() : std::vector{column_name},
          constraint["deferrable"].get_boolean(), constraint["initdeferred"].get_boolean(),
-         original_ == nullptr || !constraint["skip_validation"]});
+         !constraint["skip_validation"] || original_ == nullptr});
   } else if (type == "CONSTR_ATTR_DEFERRABLE") {
     new_foreign_keys_.back().is_deferrable = true;
   } else if (type == "CONSTR_ATTR_DEFERRED") {
@@ -114,7 +114,7 @@ void TableEditor::add_check(const Node& constraint) {
       resolve_time_literals(
           deparse_definition(expression, table_, context_.make_bind_environment()),
           bound.expression, context_.get_session()),
-      bound.columns, original_ == nullptr || !constraint["skip_validation"]};
+      bound.columns, !constraint["skip_validation"] || original_ == nullptr};
   if (check.name.empty()) {
     check.name = generate_name(
         table_.name, check.columns.size() == 1 ? table_.get_column(check.columns[0]).name : "",

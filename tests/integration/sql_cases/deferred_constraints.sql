@@ -27,6 +27,8 @@ SET CONSTRAINTS missing DEFERRED
 SET CONSTRAINTS buyer_pkey DEFERRED
 SELECT * FROM sale FULL JOIN buyer ON buyer_id = buyer.id
 -- NOT VALID
+CREATE TABLE refund (id int, CHECK (id > 0) NOT VALID, FOREIGN KEY (id) REFERENCES buyer NOT VALID); SELECT conname, convalidated FROM pg_constraint WHERE conrelid = 'refund'::regclass
+DROP TABLE refund
 ALTER TABLE sale ADD CONSTRAINT small CHECK (id < 5) NOT VALID, ADD CONSTRAINT known FOREIGN KEY (id) REFERENCES buyer NOT VALID
 ALTER TABLE sale ADD CHECK (id > 0), ADD number serial
 SELECT conname, condeferrable, condeferred, convalidated, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'sale'::regclass AND contype <> 'n'
