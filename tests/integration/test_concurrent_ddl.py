@@ -128,3 +128,12 @@ def test_deadlock_of_two_column_additions_is_detected(node):
                                                                    "ALTER TABLE items ADD x int"),
                               [first, second])
         assert sorted(states) == [SUCCESS, "40P01"]
+
+
+def test_renamed_label_is_not_compared_with_the_rows_of_an_older_snapshot(node):
+    node.execute("CREATE TYPE stage AS ENUM ('new'); CREATE TABLE orders AS SELECT 'new'::stage")
+    with node.connect() as reader:
+        reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1 FROM items LIMIT 1")
+        node.execute("ALTER TYPE stage RENAME VALUE 'new' TO 'open'")
+        assert capture_sql_state(reader, "SELECT FROM orders WHERE stage = 'open'") == "40001"
+    node.execute("DROP TABLE orders; DROP TYPE stage")

@@ -35,3 +35,17 @@ def test_parameter_default_follows_a_rename(connection, rename, sql_state):
             ALTER {rename}""")
         actual_state = capture_sql_state(connection, "SELECT echo()")
     check_result(actual_state, SUCCESS, known_failure=sql_state)
+
+
+@mark_open_bug("array-of-records-keeps-a-renamed-label")
+def test_array_of_records_follows_a_renamed_label(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("""
+            CREATE TYPE stage AS ENUM ('new');
+            CREATE TABLE parcels (stage stage);
+            DO $$DECLARE items parcels[] = ARRAY[ROW('new')::parcels]; BEGIN
+                ALTER TYPE stage RENAME VALUE 'new' TO 'open';
+                INSERT INTO parcels VALUES ((items[1]).stage);
+            END$$""")
+        rows = connection.execute("SELECT stage::text FROM parcels").fetchall()
+    check_result(rows, [("open",)], known_failure=[("new",)])

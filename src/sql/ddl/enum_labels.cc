@@ -1,35 +1,22 @@
 // ALTER TYPE ... RENAME VALUE. Rows and stored expressions have the label itself.
 #include <absl/strings/str_replace.h>
 
+#include "catalog/enum_values.h"
 #include "sql/ddl/enum.h"
+#include "sql/ddl/partition_commands.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/parser/parser.h"
 #include "transaction/bulk/table_loader.h"
-#include "types/enum.h"
 #include "types/identifier.h"
 
 namespace walshift::sql::ddl {
 namespace {
 
 struct LabelChange {
-  Oid type_oid;
+  catalog::Enum type;  // With the new label.
   std::string old_label;
   std::string new_label;
-  types::Value new_value;
 };
-
-// `value` has the enum type or its array type.
-types::Value convert_value(const types::Value& value, const LabelChange& change) {
-  if (value.get_kind() != types::Value::Kind::kArray) {
-    return !value.is_null() && types::get_enum_label(value) == change.old_label ? change.new_value
-                                                                                : value;
-  }
-  std::vector<types::Value> elements = value.get_array().elements;
-  for (types::Value& element : elements) {
-    element = convert_value(element, change);
-  }
-  return types::Value::from_array(std::move(elements), value.get_array().lower_bound);
-}
 
 [[noreturn]] void throw_unsupported_use(const LabelChange& change, std::string_view object) {
   throw_unsupported(fmt::format("renaming label \"{}\", which the definition of {} may use,",
@@ -63,9 +50,9 @@ void convert_expression(std::string& text, const catalog::Table& table, const La
   std::set<const Node*> sources;
   visit_nodes(bound.expression, [&](const Expression& node) {
     if (node.kind == ExpressionKind::kConstant &&
-        types::get_scalar_type(node.type.oid) == change.type_oid &&
-        convert_value(node.value, change) != node.value) {
-      if (node.type.oid != change.type_oid) {
+        types::get_scalar_type(node.type.oid) == change.type.oid &&
+        catalog::update_enum_labels(node.value, change.type) != node.value) {
+      if (node.type.oid != change.type.oid) {
         throw_unsupported_use(change, table.name);
       }
       sources.insert(node.source);
@@ -84,10 +71,40 @@ void convert_expression(std::string& text, const catalog::Table& table, const La
   }
 }
 
+void convert_partition_bound(catalog::Table& table, const LabelChange& change, Context& context) {
+  const catalog::Table& parent = *context.get_catalog().find_partitioned_table(table);
+  const catalog::Index& key = parent.partition_key->definition;
+  for (auto* values : {&table.partition_bound->values, &table.partition_bound->upper_values}) {
+    for (size_t position = 0; catalog::BoundValue & value : *values) {
+      // All values of a list belong to the only key column.
+      const Oid type_oid = parent.get_key_type(key, position++ % key.columns.size()).oid;
+      if (value.kind == catalog::BoundKind::kValue &&
+          types::get_scalar_type(type_oid) == change.type.oid) {
+        const types::Value converted =
+            catalog::update_enum_labels(value.decode_value(), change.type);
+        value.encoded_value.clear();
+        types::append_field(value.encoded_value, 1, converted);
+      }
+    }
+  }
+}
+
+// A partition's bound can have the type although none of its columns has.
+std::set<Oid> lock_affected_relations(Oid type_oid, Context& context) {
+  std::set<Oid> oids;
+  for (const Oid oid : lock_dependent_relations(type_oid, context)) {
+    if (!oids.contains(oid)) {
+      const std::vector<Oid> tree = lock_partition_tree(oid, LockMode::kAccessExclusive, context);
+      oids.insert(tree.begin(), tree.end());
+    }
+  }
+  return oids;
+}
+
 void rewrite_table(const catalog::Table& old_table, catalog::Table table, const LabelChange& change,
                    Context& context) {
   const auto has_type = [&](const catalog::Column& column) {
-    return !column.is_dropped && types::get_scalar_type(column.type.oid) == change.type_oid;
+    return !column.is_dropped && types::get_scalar_type(column.type.oid) == change.type.oid;
   };
   if (std::ranges::none_of(table.columns, has_type)) {
     return context.put_object(std::move(table));
@@ -99,7 +116,7 @@ void rewrite_table(const catalog::Table& old_table, catalog::Table table, const 
   const std::function<void(types::Row&)> convert_row = [&](types::Row& row) {
     for (const catalog::Column& column : table.columns) {
       if (has_type(column)) {
-        row[column.number - 1] = convert_value(row[column.number - 1], change);
+        row[column.number - 1] = catalog::update_enum_labels(row[column.number - 1], change.type);
       }
     }
   };
@@ -121,9 +138,9 @@ void rename_enum_label(catalog::Enum type, const std::string& old_label,
   if (type.find_label(new_label) != nullptr) {
     throw Error(sql_state::kDuplicateObject, "enum label \"{}\" already exists", new_label);
   }
-  const LabelChange change{type.oid, old_label, new_label,
-                           types::make_enum_value(label->sort_key, new_label)};
-  const std::vector<Oid> oids = lock_dependent_relations(type.oid, context);
+  label->name = new_label;
+  const LabelChange change{type, old_label, new_label};
+  const std::set<Oid> oids = lock_affected_relations(type.oid, context);
   const auto has_label = [&](std::string_view text) {
     const std::string literal = types::quote_literal(old_label);
     return text.find(literal) != text.npos ||
@@ -139,7 +156,7 @@ void rename_enum_label(catalog::Enum type, const std::string& old_label,
     if (has_label(view->view_query) &&
         std::ranges::any_of(view->view_sources, [&](const catalog::ViewSource& source) {
           return source.is_routine || source.relation_oid == type.oid ||
-                 std::ranges::count(oids, source.relation_oid) > 0;
+                 oids.contains(source.relation_oid);
         })) {
       throw_unsupported_use(change, view->name);
     }
@@ -152,9 +169,14 @@ void rename_enum_label(catalog::Enum type, const std::string& old_label,
       for (std::string* text : list_stored_expressions(table)) {
         convert_expression(*text, table, change, context);
       }
+      if (table.partition_bound) {
+        convert_partition_bound(table, change, context);
+      }
+      if (table.partition_key) {  // Sessions cache its bound expressions by this identifier.
+        table.partition_key->definition.storage_id = context.allocate_oid();
+      }
     }
   }
-  label->name = new_label;
   context.put_object(std::move(type));
   for (auto& [old_table, table] : tables) {
     rewrite_table(*old_table, std::move(table), change, context);

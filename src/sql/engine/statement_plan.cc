@@ -6,6 +6,7 @@
 #include <charconv>
 #include <deque>
 
+#include "catalog/enum_values.h"
 #include "catalog/partition_tree.h"
 #include "runtime/interruptible_job.h"
 #include "runtime/task.h"
@@ -182,6 +183,25 @@ void check_row_security(const BoundStatement& statement, SessionContext& session
   }
 }
 
+bool can_have_labels(Oid type) { return types::is_user_type(type) || type == types::kRecord; }
+
+// A function's variable can have received its value before a label was renamed. An array of records
+// is skipped, because a loop over its elements would take quadratic time.
+types::Value update_labels(const types::Value& value, Oid type, const catalog::Catalog& catalog) {
+  if (value.get_kind() != types::Value::Kind::kRecord) {
+    const catalog::Enum* definition = catalog.find_enum(types::get_scalar_type(type));
+    return definition != nullptr ? catalog::update_enum_labels(value, *definition) : value;
+  }
+  if (std::ranges::none_of(value.get_record().field_types, can_have_labels)) {
+    return value;
+  }
+  types::Record record = value.get_record();
+  for (size_t index = 0; index < record.fields.size(); ++index) {
+    record.fields[index] = update_labels(record.fields[index], record.field_types[index], catalog);
+  }
+  return types::Value::from_record(std::move(record));
+}
+
 bool is_single_value(const Query& query, const Usage& usage) {
   return !query.from && !query.where && !query.late_filter && !query.is_grouped &&
          query.windows.empty() && query.row_functions.empty() && query.outputs.size() == 1 &&
@@ -212,6 +232,8 @@ StatementPlan::StatementPlan(Statement statement, std::span<const Oid> parameter
   result_columns_ =
       list_result_columns(query != nullptr ? std::span(query->outputs).first(query->visible_count)
                                            : target_->returning);
+  can_have_label_parameter_ =
+      std::ranges::any_of(bound_.parameter_types, can_have_labels, &types::Type::oid);
   const Usage usage(bound_);
   returns_consumed_changes_ = sql::returns_consumed_changes(bound_, usage);
   is_large_ = usage.expression_size > kMaxSmallExpressionSize;
@@ -365,6 +387,12 @@ std::unique_ptr<Cursor> StatementPlan::open_cursor(
   if (lacks_replica_identity_) {
     // The publication can have been dropped since the snapshot.
     check_replica_identity(*session.get_transaction().get_newest_catalog());
+  }
+  if (can_have_label_parameter_) [[unlikely]] {
+    for (size_t index = 0; index < bound_.parameter_types.size(); ++index) {
+      parameters[index] = update_labels(parameters[index], bound_.parameter_types[index].oid,
+                                        *session.get_transaction().get_catalog());
+    }
   }
   PlanVariants::Variant variant = choose_variant(parameters, session);
   return explain_ ? explain_body(self, variant, std::move(parameters), session)

@@ -119,6 +119,7 @@ class StatementPlan final : public Plan {
   std::shared_ptr<const PhysicalPlan> fixed_plan_;
   mutable PlanVariants variants_;
   bool is_large_ = false;
+  bool can_have_label_parameter_ = false;
   bool returns_consumed_changes_ = false;
   bool has_source_tables_ = false;
   bool locks_scanned_rows_ = false;

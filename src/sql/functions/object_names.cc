@@ -79,11 +79,25 @@ Oid CatalogNameResolver::find_user_type(std::string_view name) const {
 
 types::Value CatalogNameResolver::resolve_enum_label(Oid type, std::string_view label) const {
   transaction::Transaction& transaction = session_.get_transaction();
-  types::Value value = transaction.get_newest_catalog()->resolve_enum_label(type, label);
+  const catalog::CatalogPtr catalog = transaction.get_newest_catalog();
+  types::Value value = catalog->resolve_enum_label(type, label);
+  const Oid label_oid = catalog->find_enum(type)->find_label(label)->oid;  // A rename keeps it.
+  const auto find_label_version = [&](const catalog::Enum& version) {
+    const auto match = std::ranges::find(version.labels, label_oid, &catalog::EnumLabel::oid);
+    return match != version.labels.end() ? &*match : nullptr;
+  };
+  // The rows of the transaction's snapshot have the label's old name.
+  if (const catalog::Enum* visible = transaction.get_catalog()->find_enum(type)) {
+    if (const auto* old = find_label_version(*visible); old != nullptr && old->name != label) {
+      throw Error(sql_state::kSerializationFailure,
+                  "could not serialize access due to a concurrent rename of enum label \"{}\"",
+                  old->name);
+    }
+  }
   if (transaction.create_savepoint().catalog_change_count > 0) {
     const catalog::CatalogPtr committed_catalog = transaction.get_database().get_catalog();
     if (const catalog::Enum* committed = committed_catalog->find_enum(type);
-        committed != nullptr && committed->find_label(label) == nullptr) {
+        committed != nullptr && find_label_version(*committed) == nullptr) {
       constexpr SqlState kUnsafeNewEnumValueUsage = "55P04";
       throw Error(kUnsafeNewEnumValueUsage, "unsafe use of new value \"{}\" of enum type {}", label,
                   committed->name)

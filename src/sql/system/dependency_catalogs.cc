@@ -15,7 +15,7 @@ constexpr Oid kRuleCatalogOid = 2618;
 constexpr Oid kPublicationSchemaCatalogOid = 6237;
 
 // The values of pg_depend.deptype.
-enum class Dependency : char { kNormal = 'n', kAutomatic = 'a', kInternal = 'i' };
+enum class Dependency : char { kNormal = 'n', kAutomatic = 'a', kInternal = 'i', kPartition = 'P' };
 
 struct Address {
   Oid class_oid;
@@ -209,6 +209,9 @@ class DependencyWriter {
       add_row(address, {kClassCatalogOid, table.oid}, kAutomatic);
       add_row(address, {kFunctionCatalogOid, trigger.routine_oid});
       add_routine_references(address, trigger.condition, table);
+      if (trigger.inherited_oid != kInvalidOid) {
+        add_row(address, {kTriggerCatalogOid, trigger.inherited_oid}, kPartition);
+      }
     }
   }
 

@@ -187,3 +187,18 @@ CREATE VIEW low_jobs AS SELECT * FROM jobs_low
 DROP TABLE jobs
 DROP TABLE jobs, orders CASCADE
 SELECT relname FROM pg_class WHERE relname LIKE 'jobs%' OR relname LIKE 'orders%'
+-- A renamed enum label in bounds and keys
+CREATE TYPE stage AS ENUM ('new', 'sent', 'done')
+CREATE TABLE parcels (id int, stage stage) PARTITION BY LIST (stage)
+CREATE TABLE parcels_open PARTITION OF parcels FOR VALUES IN ('new', 'sent', NULL) PARTITION BY RANGE (id, stage)
+CREATE TABLE parcels_low PARTITION OF parcels_open FOR VALUES FROM (MINVALUE, MINVALUE) TO (1, 'sent')
+CREATE TABLE parcels_high PARTITION OF parcels_open FOR VALUES FROM (1, 'sent') TO (MAXVALUE, MAXVALUE) PARTITION BY LIST ((stage = 'sent'))
+CREATE TABLE parcels_sent PARTITION OF parcels_high FOR VALUES IN (true)
+INSERT INTO parcels VALUES (1, 'new'), (1, 'sent')
+ALTER TYPE stage RENAME VALUE 'sent' TO 'away'; INSERT INTO parcels VALUES (1, 'away')
+SELECT tableoid::regclass, * FROM parcels WHERE stage = 'away'
+SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname LIKE 'parcels%'
+-- A parallel pg_restore changes a partition's trigger only after the one that creates it.
+CREATE FUNCTION keep_parcel() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
+CREATE TRIGGER keep BEFORE INSERT ON parcels_high FOR EACH ROW EXECUTE FUNCTION keep_parcel()
+SELECT child.tgrelid::regclass, parent.tgrelid::regclass, deptype FROM pg_depend JOIN pg_trigger child ON child.oid = objid JOIN pg_trigger parent ON parent.oid = refobjid WHERE child.tgname = 'keep' AND refclassid = classid

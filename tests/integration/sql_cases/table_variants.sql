@@ -103,6 +103,8 @@ INSERT INTO parcels (id) VALUES (0)
 SELECT * FROM parcels
 SELECT array_agg(stage ORDER BY stage), count(*) FILTER (WHERE stage = 'it''s away') FROM stages
 DELETE FROM stages WHERE stage = 'it''s away'
+DO $$DECLARE one stage = 'new'; many stage[] = '{done,new}'; whole parcels = ROW(5, one, many, '', one); BEGIN ALTER TYPE stage RENAME VALUE 'new' TO 'open'; INSERT INTO parcels VALUES (4, one, many), (whole.id, whole.stage, whole.history); END$$
+SELECT * FROM parcels WHERE stage = 'open'
 -- A definition calls the overload that a query would.
 CREATE FUNCTION sqrt(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 0'
 CREATE FUNCTION length(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 7'
