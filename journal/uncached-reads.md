@@ -55,6 +55,9 @@ two, so differences under 10% show nothing. 0.6 of the transactions read a parce
 keeps session threads off each other's cores (89a8fcc), and purges the allocator only after the process has grown, which took that thread from
 1.6-2.8 µs to 1.4-1.9. The last five variants are in the commit "Try variants of the uncached read", and were not kept.
 
+Without direct reads, the new path had twice the context switches of the old one and no gain. So a read through the page cache again yields once
+before it goes to the ring, and no read is direct where io_uring is refused. That change was not timed.
+
 **Wrong guesses.** We expected io_uring alone to gain most. But the old path rarely slept on a saturated node, because its yield outlasted the
 read, so the gain comes from bypassing the page cache. And we blamed the instruction cache for the slow lookups, but a thread that does nothing
 else is no faster. A larger block cache saves calls and no time, so the caches keep their shares of the budget.

@@ -33,6 +33,8 @@ constexpr Duration kBatchInterval = 200us;
 // A thread can submit 60,000 to 160,000 reads per second.
 constexpr size_t kCoresPerRing = 8;
 
+std::atomic<bool> is_refused = false;
+
 struct Request {
   int descriptor = -1;
   uint64_t offset = 0;
@@ -85,7 +87,8 @@ class Ring {
     if (const int result = ::io_uring_queue_init(
             2 * kMaxActiveCount, &ring_, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN);
         result < 0) {
-      return log_info("io_uring is unavailable, so each disk read uses a thread: {}",
+      is_refused = true;
+      return log_info("io_uring is unavailable, so disk reads use threads and the page cache: {}",
                       std::generic_category().message(-result));
     }
     const runtime::SignalStack signal_stack;
@@ -186,6 +189,8 @@ ssize_t read_on_io_pool(int descriptor, uint64_t offset, std::span<char> buffer)
 }
 
 }  // namespace
+
+bool is_io_uring_refused() { return is_refused; }
 
 ssize_t read_asynchronously(int descriptor, uint64_t offset, std::span<char> buffer) {
   runtime::Task& task = runtime::Task::get_current();

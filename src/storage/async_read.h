@@ -12,4 +12,7 @@ namespace walshift::storage {
 // kernel refuses io_uring, the I/O pool reads instead (journal/uncached-reads.md).
 ssize_t read_asynchronously(int descriptor, uint64_t offset, std::span<char> buffer);
 
+// Returns true once the kernel has refused io_uring.
+bool is_io_uring_refused();
+
 }  // namespace walshift::storage

@@ -12,6 +12,16 @@ namespace {
 // Any number of tasks can be waiting, and no budget covers their buffers.
 constexpr size_t kMaxBufferSize = size_t{48} << 10;
 
+constexpr Duration kFastDiskLatency = 100us;
+
+// The failed attempt has started the disk read. On a busy node that completes while the other ready
+// tasks run, which saves two handoffs between threads.
+bool try_read_after_yield(const TableDescriptor& file, uint64_t offset, std::span<char> output) {
+  const TimePoint completion_time = make_deadline(kFastDiskLatency);
+  runtime::Task::get_current().yield();
+  return get_monotonic_time() >= completion_time && file.try_read_cached(offset, output);
+}
+
 }  // namespace
 
 bool BlockLoader::try_copy_block(const TableDescriptor& file, uint64_t offset,
@@ -50,8 +60,9 @@ bool BlockLoader::load_missed_block() {
   const runtime::WaitScope scope(runtime::WaitEvent::kRowRead);
   const int descriptor =
       block.is_direct ? block.file->get_direct_number() : block.file->get_number();
-  if (read_asynchronously(descriptor, block.offset - leading_size, output) <
-      static_cast<ssize_t>(leading_size + block.size)) {
+  if ((block.is_direct || !try_read_after_yield(*block.file, block.offset, output)) &&
+      read_asynchronously(descriptor, block.offset - leading_size, output) <
+          static_cast<ssize_t>(leading_size + block.size)) {
     return false;
   }
   block.bytes = output.data() + leading_size;

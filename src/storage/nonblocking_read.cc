@@ -72,11 +72,6 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
  private:
-  ssize_t read_bytes(uint64_t offset, std::span<char> output, int flags) const {
-    const iovec vector{output.data(), output.size()};
-    return ::preadv2(file_->get_number(), &vector, 1, static_cast<off_t>(offset), flags);
-  }
-
   bool try_read_cached(uint64_t offset, std::span<char> output, bool is_filter) const {
     if (block_loader != nullptr && block_loader->try_copy_block(*file_, offset, output)) {
       return true;
@@ -84,7 +79,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     const ReadTimer timer;
     const bool is_direct =
         block_loader != nullptr && !is_filter && file_->should_read_directly(offset, output.size());
-    if (!is_direct && read_bytes(offset, output, RWF_NOWAIT) == std::ssize(output)) {
+    if (!is_direct && file_->try_read_cached(offset, output)) {
       return true;
     }
     if (block_loader != nullptr) {
@@ -100,7 +95,9 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     size_t total_size = 0;
     bool has_tried_repair = false;
     while (total_size < output.size()) {
-      const ssize_t read_size = read_bytes(offset + total_size, output.subspan(total_size), 0);
+      const iovec vector{output.data() + total_size, output.size() - total_size};
+      const ssize_t read_size =
+          ::preadv2(file_->get_number(), &vector, 1, static_cast<off_t>(offset + total_size), 0);
       if (read_size > 0) {
         total_size += static_cast<size_t>(read_size);
       } else if (read_size == 0) {

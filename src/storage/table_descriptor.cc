@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@
 
 #include "common/descriptor_budget.h"
 #include "common/memory_budget.h"
+#include "storage/async_read.h"
 
 namespace walshift::storage {
 namespace {
@@ -73,8 +75,15 @@ void TableDescriptor::set_direct_read_threshold(uint64_t size) {
   get_direct_read_threshold() = size;
 }
 
+bool TableDescriptor::try_read_cached(uint64_t offset, std::span<char> output) const {
+  const iovec vector{output.data(), output.size()};
+  return ::preadv2(number_, &vector, 1, static_cast<off_t>(offset), RWF_NOWAIT) ==
+         std::ssize(output);
+}
+
 bool TableDescriptor::should_read_directly(uint64_t offset, size_t size) {
-  if (total_open_size <= get_direct_read_threshold() ||
+  // Without io_uring, each direct read would block a thread.
+  if (total_open_size <= get_direct_read_threshold() || is_io_uring_refused() ||
       record_block_read(absl::HashOf(this, offset)) || !has_uncached_page(number_, offset, size)) {
     return false;
   }

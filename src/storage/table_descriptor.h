@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <mutex>
+#include <span>
 #include <string>
 
 #include "storage/filter_bypass.h"
@@ -26,6 +27,9 @@ class TableDescriptor {
   int get_number() const { return number_; }
   uint64_t get_original_size() const { return original_size_; }
   FilterBypass& get_filter_bypass() { return filter_bypass_; }
+
+  // Returns false unless the page cache has the block. A recent kernel then starts to read it.
+  bool try_read_cached(uint64_t offset, std::span<char> output) const;
 
   // Returns true if the block is neither in the page cache nor was recently passed to this method,
   // and a direct read is possible. Does not wait for the disk.

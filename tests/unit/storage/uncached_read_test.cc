@@ -81,6 +81,10 @@ TEST_F(FileReadTest, ReadsWithoutIoUring) {
   const auto read_and_exit = [&] {
     refuse_io_uring();
     check_concurrent_reads();
+    EXPECT_TRUE(wait_until(is_io_uring_refused));
+    evict_page_cache(directory.get_path());
+    TableDescriptor::set_direct_read_threshold(0);
+    EXPECT_FALSE(file->should_read_directly(100'000, 4000));
     std::filesystem::remove_all(directory.get_path());
     std::_Exit(HasFailure() ? 1 : 0);
   };
@@ -91,7 +95,7 @@ TEST_F(FileReadTest, OnlyTheFirstReadOfAnUncachedBlockInLargeFilesIsDirect) {
   EXPECT_FALSE(file->should_read_directly(5000, 4000));
   TableDescriptor::set_direct_read_threshold(contents.size() - 1);
   if (!file->should_read_directly(100'000, 4000)) {
-    GTEST_SKIP() << "cachestat or O_DIRECT is unavailable";
+    GTEST_SKIP() << "cachestat, io_uring or O_DIRECT is unavailable";
   }
   EXPECT_FALSE(file->should_read_directly(100'000, 4000));
 
