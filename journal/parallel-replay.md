@@ -92,8 +92,21 @@ count, and size estimates sum the entries themselves. The `WriteBatch` encoder i
 The target is still **missed**. A flush now takes longer than replay, and one thread compacts level 0 at 7 µs per row or more, so a pipeline of
 decoding and writing would raise only the rate of a short catch-up. It was not built.
 
-## An open doubt
+## Do helpers delay orders?
 
-After the doubled limit was reverted, the slowest order beside batch imports still took 177-208 ms, against 85-127 ms with
-ebcbfb4 (one run each, testing builds, four cores, load average 145). So that limit explains the higher median, but not the
-higher maximum. Replay may wait for a helper thread that has lost its core; that is untested.
+Beside batch imports, the slowest order once took 177-208 ms, against 85-127 ms with ebcbfb4 (one run each, load average 145). The suspect was replay
+waiting for a helper that had lost its core. A testing build logged those waits, on a primary with four reserved cores and one helper, beside 5,000
+transactions/s. Three alternating runs, with checked totals, on a disk that other work shared:
+
+| | With the helper | Without |
+|---|---|---|
+| Median order beside 8 x 1,000 rows, ms | 13.9, 10.0, 12.3 | 12.7, 9.2, 11.6 |
+| Beside 32 x 2,000 rows | 19.1, 15.4, 17.9 | 15.1, 13.9, 13.2 |
+| Slowest order beside either | 119, 805, 486 | 155, 67, 502 |
+| Slowest order without imports | 14, 501, 21 | 12, 869, 24 |
+| Longest write of a batch; longest wait for the helper | 47, 29, 42; 9, 5, 7 | 37, 34, 35 |
+| Imported rows, thousands | 582, 706, 582 | 633, 668, 622 |
+
+The suspect does not explain the maxima, which also occur without a helper and without imports. On shared cores at a load average of 170, the longest
+wait was 21 ms, of writes of up to 105. The cause of the maxima was not found. But the helper raised all six medians and imported no more, so a node
+with fewer than eight cores now has none.

@@ -322,7 +322,8 @@ class Store::Writer {
   rocksdb::DB& database_;
   MemtableFactory& memtable_factory_ =
       dynamic_cast<MemtableFactory&>(*database_.GetOptions().memtable_factory);
-  ForkJoinPool pool_{get_core_count() / 4};
+  // On fewer cores, waiting for a helper delays commits more than its work saves.
+  ForkJoinPool pool_{get_core_count() >= 8 ? get_core_count() / 4 : 0};
   EntryEncoder encoder_;
   RangeCache& range_cache_;
   ValueCache cache_;
