@@ -53,12 +53,14 @@ old build piles up, or idle compaction threads, was not examined. The scale mode
 
 ## A load in small transactions
 
-Transactions under 32 KiB were never slowed. They now have a second throttle of the same kind, which begins where the first reaches its minimum
-rate. Its waits are proportional to the size, so a loader's commit of 12 KB waits far longer than an update of one row. RocksDB's own limits
-moved from 32 files and 3 memtables to 42 and 4, to leave that throttle a range.
+Transactions under 32 KiB were never slowed. They now have a second throttle of the same kind, which begins where the
+first reaches its minimum rate. Its waits are proportional to the size, so a loader's commit of 12 KB waits far longer
+than an update of one row. RocksDB's own limits moved from 32 files and 3 memtables to 42 and 4, to leave that throttle
+a range.
 
-96 sessions inserted ten rows of 1 KB with three random keys per transaction for 30 s, with `memory_budget = 16MB`, so that they have more than a
-memtable in flight. Both testing builds ran at once, at load averages of 74-125. One run each, with row counts checked:
+96 sessions inserted ten rows of 1 KB with three random keys per transaction for 30 s, with `memory_budget = 16MB`, so
+that they have more than a memtable in flight. Both testing builds ran at once, at load averages of 74-125. One run
+each, with row counts checked:
 
 | Build | Rows/s | Slowest read; update, ms | RocksDB's stall messages: level 0; memtables |
 |---|---|---|---|
