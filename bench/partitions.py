@@ -18,7 +18,9 @@ from harness.server import BaseCluster
 from harness.system import create_directory, run_command
 
 TABLES = ["plain", "partitioned"]
-ROWS_PER_PARTITION = 1000
+ROWS_PER_PARTITION = 200
+# Without round trips and commits, which cost the same on both tables, the ratio is at its highest.
+PIPELINE_LENGTH = 20
 STATEMENTS = {
     "SELECT": "SELECT * FROM {table} WHERE day = :day AND id = :id",
     "UPDATE": "UPDATE {table} SET total = total + 1 WHERE day = :day AND id = :id",
@@ -28,7 +30,7 @@ STATEMENTS = {
 def parse_options() -> argparse.Namespace:
     parser = create_parser("bench.partitions", __doc__)
     add_count_option(parser, "--partitions", 1000, f"each has {ROWS_PER_PARTITION} rows")
-    add_count_option(parser, "--statements", 50_000, "of each of the 8 sessions in each run")
+    add_count_option(parser, "--pipelines", 2000, "of each of the 8 sessions in each run")
     add_count_option(parser, "--repeats", 5, "repetitions of each measurement")
     return parser.parse_args()
 
@@ -54,22 +56,24 @@ def measure_primary_seconds(cluster: BaseCluster) -> float:
 
 def run_statements(cluster: BaseCluster, statement: str, first_day: int, directory: Path,
                    options: argparse.Namespace) -> tuple[int, float]:
-    """Returns the number of statements, and the longest latency in ms."""
+    """Returns the number of statements, and the longest latency of a pipeline in ms."""
     script = directory / "script.sql"
-    script.write_text(
-        f"\\set id random({first_day * ROWS_PER_PARTITION}, "
-        f"{options.partitions * ROWS_PER_PARTITION - 1})\n"
-        f"\\set day :id / {ROWS_PER_PARTITION}\n\\set new_id -random(1, {2**62})\n{statement};\n")
-    report = run_command(["pgbench", cluster.get_primary().dsn, "--no-vacuum", "--client=8",
-                          "--jobs=2", "--protocol=prepared", "--random-seed=rand",
-                          f"--transactions={options.statements}", f"--file={script}", "--log",
-                          f"--log-prefix={directory}/log"]).stdout
+    # The sessions use different rows, and so cannot deadlock.
+    first_id, end_id = first_day * ROWS_PER_PARTITION, options.partitions * ROWS_PER_PARTITION
+    step = (f"\\set id random({first_id // 8}, {end_id // 8 - 1}) * 8 + :client_id\n"
+            f"\\set day :id / {ROWS_PER_PARTITION}\n\\set new_id -random(1, {2**62})\n"
+            f"{statement};\n")
+    script.write_text(f"\\startpipeline\n{step * PIPELINE_LENGTH}\\endpipeline\n")
+    report = run_command("pgbench", cluster.get_primary().dsn, "--no-vacuum", "--client=8",
+                         "--jobs=2", "--protocol=prepared", "--random-seed=rand",
+                         f"--transactions={options.pipelines}", f"--file={script}", "--log",
+                         f"--log-prefix={directory}/log").stdout
     latency = 0
     for path in directory.glob("log.*"):
         latency = max(latency, *(int(line.split()[2]) for line in path.read_text().splitlines()))
         path.unlink()
     [count] = re.findall(r"actually processed: (\d+)", report)
-    return int(count), latency / 1000
+    return int(count) * PIPELINE_LENGTH, latency / 1000
 
 
 def drop_partitions(cluster: BaseCluster, count: int) -> list[float]:
@@ -102,7 +106,7 @@ def main() -> None:
                 f"{table} {min(values):.1f}-{max(values):.1f} µs"
                 for table, values in samples.items()), flush=True)
 
-        write_count = 8 * options.statements * options.repeats
+        write_count = 8 * options.pipelines * PIPELINE_LENGTH * options.repeats
         expected = (options.partitions * ROWS_PER_PARTITION + write_count, write_count)
         for table in TABLES:
             [actual] = cluster.get_primary().execute(f"SELECT count(*), sum(total) FROM {table}")
@@ -115,7 +119,7 @@ def main() -> None:
             _, drop_latency = run_statements(cluster, statement.format(table="partitioned"),
                                              drop_count, directory, options)
         print(f"DROP: median {statistics.median(durations.result()):.1f} ms, maximum "
-              f"{max(durations.result()):.1f} ms; slowest INSERT {drop_latency:.1f} ms, "
+              f"{max(durations.result()):.1f} ms; slowest inserts {drop_latency:.1f} ms, "
               f"and {latency:.1f} ms without")
 
 
