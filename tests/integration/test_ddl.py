@@ -35,7 +35,6 @@ def test_outcomes_equal_postgres(connection, postgres, name):
 
 @pytest.mark.parametrize("statement", [
     "CREATE TEMPORARY SEQUENCE counter",
-    "CREATE DOMAIN age int CHECK (VALUE > 0); CREATE TABLE child (a age) PARTITION BY HASH (a)",
     "CREATE MATERIALIZED VIEW child AS SELECT 1",
     "CREATE RECURSIVE VIEW child (a) AS SELECT 1",
     "CREATE VIEW child WITH (security_invoker) AS SELECT 1",

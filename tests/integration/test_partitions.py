@@ -239,6 +239,8 @@ def test_only_the_named_table_needs_privileges(node):
                 ("DROP TABLE orders_1", "42501"), (ATTACH_MARCH, "42501"),
                 ("ALTER TABLE orders DETACH PARTITION orders_1", "42501")]:
             assert capture_sql_state(connection, statement) == state, statement
+        node.execute("ALTER TABLE orders OWNER TO partition_clerk")
+        assert capture_sql_state(connection, "ALTER TABLE orders ADD extra int") == "42501"
     node.execute("DROP TABLE orders; DROP ROLE partition_clerk")
 
 

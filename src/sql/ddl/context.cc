@@ -70,10 +70,6 @@ void Context::apply_change(const catalog::Change& change) {
   check_stored_sql_version(change, *this);
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
     check_reservable_columns(**table);
-    if (((*table)->partition_key || (*table)->partition_bound) &&
-        std::ranges::any_of((*table)->checks, &catalog::CheckConstraint::is_of_domain)) {
-      throw_unsupported("a domain with a check constraint in a partitioned table");
-    }
     lock_used_types(**table, *this);
     lock_used_extensions(**table, *this);
     lock_used_routines(**table, *this);

@@ -53,7 +53,8 @@ void check_same_column(const Table& table, const catalog::Column& parent_column)
     }
   };
   require(column != nullptr, "is missing");
-  require(column->type == parent_column.type, "has a different type");
+  require(column->type == parent_column.type && column->domain_oid == parent_column.domain_oid,
+          "has a different type");
   if (column->collation != parent_column.collation) {
     constexpr SqlState kCollationMismatch = "42P21";
     throw Error(kCollationMismatch, R"(child table "{}" has different collation for column "{}")",
@@ -96,7 +97,8 @@ void check_has_definition(const Table& table, const Table& parent) {
     }
   }
   for (const catalog::CheckConstraint& check : parent.checks) {
-    if (std::ranges::count(table.checks, check.name, &catalog::CheckConstraint::name) == 0) {
+    if (!check.is_of_domain && std::ranges::count(table.checks, check.name,
+                                                  &catalog::CheckConstraint::get_own_name) == 0) {
       throw Error(sql_state::kDatatypeMismatch, "child table is missing constraint \"{}\"",
                   check.name);
     }

@@ -100,6 +100,9 @@ void TableEditor::edit_partitions(const Recursion& recursion, std::deque<TableEd
   const Table& parent = *context_.get_catalog().find_table(table_.oid);
   for (const catalog::TablePtr& partition : context_.get_catalog().list_partitions(table_.oid)) {
     runtime::yield_if_due();
+    if (recursion.repeat_commands) {
+      context_.get_authorizer().check_privilege(partition->oid, privilege::kOwnership);
+    }
     context_.lock_relation(partition->oid, *recursion.lock_mode);
     const Table& table = *context_.get_catalog().find_table(partition->oid);
     context_.check_table_not_in_use(table, "ALTER TABLE");
@@ -217,12 +220,21 @@ void TableEditor::inherit_definition(const Table& parent, const Table* old_paren
 
 void TableEditor::inherit_check(const CheckConstraint& parent_check,
                                 const CheckConstraint* old_check, const ColumnMap& columns) {
-  CheckConstraint* check =
-      old_check != nullptr
-          ? find_object(table_.checks, parent_check.oid, &CheckConstraint::inherited_oid)
-          : find_object(table_.checks, parent_check.name, &CheckConstraint::name);
+  const auto match = std::ranges::find_if(table_.checks, [&](const CheckConstraint& candidate) {
+    if (old_check != nullptr) {
+      return candidate.inherited_oid == parent_check.oid;
+    }
+    // The name of a domain's check is unique only within its column.
+    return candidate.name == parent_check.name &&
+           candidate.is_of_domain == parent_check.is_of_domain &&
+           (!candidate.is_of_domain ||
+            candidate.columns == columns.map_columns(parent_check.columns));
+  });
+  CheckConstraint* check = match != table_.checks.end() ? &*match : nullptr;
   if (check == nullptr) {
-    check_constraint_name(table_, parent_check.name);
+    if (!parent_check.is_of_domain) {
+      check_constraint_name(table_, parent_check.name);
+    }
     check = &table_.checks.emplace_back(parent_check);
     check->oid = context_.allocate_oid();
     check->columns = columns.map_columns(check->columns);

@@ -202,3 +202,29 @@ SELECT relname, pg_get_expr(relpartbound, oid) FROM pg_class WHERE relname LIKE 
 CREATE FUNCTION keep_parcel() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'
 CREATE TRIGGER keep BEFORE INSERT ON parcels_high FOR EACH ROW EXECUTE FUNCTION keep_parcel()
 SELECT child.tgrelid::regclass, parent.tgrelid::regclass, deptype FROM pg_depend JOIN pg_trigger child ON child.oid = objid JOIN pg_trigger parent ON parent.oid = refobjid WHERE child.tgname = 'keep' AND refclassid = classid
+-- Domains
+CREATE DOMAIN positive AS int CHECK (VALUE > 0)
+CREATE TABLE sizes (id positive, width positive) PARTITION BY LIST (id)
+CREATE TABLE sizes_1 PARTITION OF sizes FOR VALUES IN (1)
+CREATE TABLE sizes_2 (width positive, id positive)
+CREATE TABLE sizes_3 (width int, id positive)
+ALTER TABLE sizes ATTACH PARTITION sizes_2 FOR VALUES IN (2)
+ALTER TABLE sizes ATTACH PARTITION sizes_3 FOR VALUES IN (3)
+INSERT INTO sizes VALUES (1, 1), (2, 2)
+INSERT INTO sizes VALUES (1, 0)
+UPDATE sizes_2 SET width = 0
+ALTER TABLE sizes ADD height positive DEFAULT 0
+ALTER TABLE sizes ADD height positive DEFAULT 3, ADD depth int
+UPDATE sizes_2 SET height = 0
+ALTER TABLE sizes ALTER width TYPE int, ALTER depth TYPE positive
+UPDATE sizes SET width = 0 RETURNING *
+UPDATE sizes_1 SET depth = 0
+ALTER TABLE sizes DETACH PARTITION sizes_2
+UPDATE sizes_2 SET height = 0
+ALTER TABLE sizes RENAME height TO length
+UPDATE sizes SET length = 0
+ALTER TABLE sizes DROP length, ADD CONSTRAINT positive_check CHECK (width < 9)
+UPDATE sizes_1 SET width = 9
+SELECT conname FROM pg_constraint WHERE conrelid = 'sizes_1'::regclass
+DROP TABLE sizes, sizes_2, sizes_3
+DROP DOMAIN positive
