@@ -76,8 +76,10 @@ class Soak:
             connection.execute("DROP SCHEMA IF EXISTS datasets CASCADE")
             for statement, in connection.execute(
                     "SELECT 'DROP PUBLICATION ' || pubname FROM pg_publication UNION ALL SELECT "
-                    "'DROP TABLE ' || tablename FROM pg_tables WHERE schemaname = 'public' "
-                    "AND tablename <> 'archive'").fetchall():
+                    "'DROP TABLE ' || tablename || ' CASCADE' FROM pg_tables "
+                    "WHERE schemaname = 'public' AND tablename <> 'archive' UNION ALL SELECT "
+                    "'DROP FUNCTION ' || proname FROM pg_proc "
+                    "WHERE pronamespace = 'public'::regnamespace").fetchall():
                 connection.execute(statement)
 
     def _extend_archive(self):
