@@ -551,3 +551,91 @@ One run of 9dc7c00 with `--phase-seconds 10` and cached data. It had no violatio
 - **The limit is not usable:** the ceiling's own p99.9 was 184 ms, against 38 ms in the second run.
 - The CPU queue is still the largest wait in the server, at 4-11 ms per commit. Outside it, a commit takes 5-8 ms for a
   round trip and sync of 2 ms.
+
+## Thread placement, and a cheaper switchover
+
+Does the placement of session threads, which gained 7-20% on one machine, also gain on separate ones? These are unthrottled runs of 10 s
+with 2,400 sessions, cached data and checked results, in this order on the same VMs. 41e0678 adds the
+placement, cheaper resumptions and the gateway's Unix socket to 4403c5f.
+
+| Build | Commits/s | Primary, us each | Sessions waiting for a core, cores | Gateways, cores | Stolen on the primary, cores |
+|---|---|---|---|---|---|
+| 4403c5f | 68,233 | 79.9 | 2.56 | 1.21-1.40 | 0.02 |
+| 41e0678 | 74,443 | 76.4 | 1.92 | 1.42-1.61 | 0.05 |
+| 41e0678, `--unix-socket` | 61,287 | 92.7 | 1.86 | 0.99-1.07 | 0.16 |
+| 4403c5f | 52,695 | 95.7 | 2.67 | 1.05-1.12 | 0.35 |
+| 41e0678 | 57,550 | 98.3 | 1.83 | 1.18-1.41 | 0.26 |
+| 41e0678, `--unix-socket` | 62,026 | 90.7 | 1.83 | 1.06-1.24 | 0.24 |
+
+It gains 9% in both pairs, by filling idle cores. The same binary varies by 30% with its host's load, even at under 0.4 stolen
+cores, so only neighboring runs compare. The socket saves a gateway about a fifth of its CPU time per transaction.
+
+The whole day at 45,000/s on 41e0678 had no violation in 6,479,158 commits. The primary had 0.3-1.0 stolen cores.
+
+| Clients | limit | alone | switches | consumers | backfill | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| commits/s | 45,044 | 44,941 | 45,031 | 44,962 | 44,987 | 42,489 | 43,915 | 48,548 | 45,074 | 45,070 |
+| p50, ms | 6.17 | 27.9 | 34.2 | 24.5 | 27.2 | 188 | 987 | 303 | 81.6 | 21.3 |
+| p99, ms | 34.5 | 143 | 200 | 132 | 220 | 1,120 | 1,541 | 1,175 | 319 | 155 |
+| p99.9, ms | 40.6 | 172 | 250 | 167 | 293 | 1,279 | 1,597 | 1,310 | 359 | 220 |
+| maximum, ms | 48.7 | 203 | 304 | 218 | 359 | 1,338 | 1,625 | 1,354 | 420 | 262 |
+| order p50, ms | 22.3 | 87.3 | 89.9 | 82 | 87 | 234 | 1,048 | 356 | 123 | 54.9 |
+| order p99, ms | 38 | 161 | 232 | 151 | 272 | 1,179 | 1,584 | 1,235 | 345 | 202 |
+| scan p50, ms | 5.51 | 21.8 | 23 | 19.9 | 21.5 | 161 | 961 | 282 | 37.5 | 14.5 |
+| scan p99, ms | 9.14 | 76.4 | 148 | 63.6 | 188 | 1,082 | 1,495 | 1,158 | 260 | 108 |
+| round trip and sync, ms | 2.75 | | | | | | | | | |
+| errors | | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| mode switches | | | 28 | | | | | | | |
+| consumers' p50 lag, ms | | | | 11.7 | 12.1 | 17.1 | 13.4 | 14.1 | 13.8 | 13 |
+| consumers' p99 lag, ms | | | | 24.4 | 34.2 | 44.7 | 31.3 | 33.5 | 25.8 | 28.5 |
+| backfilled rows | | | | | 1,000,000 | | | | | |
+| imported rows | | | | | | 308,000 | | | | |
+| imported rows/s | | | | | | 30,622 | | | | |
+| finished reports | | | | | | | 0 | | | |
+| finished index builds | | | | | | | | 1 | | |
+| index build, s | | | | | | | | 3.62 | | |
+| logins, s | | | | | | | | | 3.04 | |
+| switchover, s | | | | | | | | | | 3.16 |
+
+| Primary's sessions, us per commit | alone | switches | consumers | backfill | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| transaction/CPU/Cpu | 113 | 124 | 131 | 108 | 133 | 131 | 124 | 127 | 97.9 |
+| transaction/Client/ClientRead | 14,442 | 15,591 | 15,461 | 14,492 | 16,249 | 20,253 | 16,324 | 19,522 | 11,363 |
+| transaction/IO/WalSync | 1,032 | 1,020 | 1,152 | 926 | 980 | 983 | 414 | 1,631 | 492 |
+| transaction/IPC/CommitDependency | 70.6 | 83.6 | 68.3 | 99 | 228 | 80.3 | 122 | 102 | 54.8 |
+| transaction/IPC/SyncRep | 4,537 | 4,017 | 4,250 | 3,350 | 4,769 | 4,492 | 6,759 | 4,941 | 3,309 |
+| transaction/IPC/WalApply | 3,175 | 3,495 | 2,432 | 4,321 | 13,169 | 3,628 | 4,083 | 2,468 | 1,841 |
+| transaction/Lock/tuple | 2.71 | 10.5 | 0.546 | 4.91 | 4.82 | 28.3 | 9.11 | 6.92 | 7.19 |
+| transaction/Scheduler/CpuQueue | 5,727 | 7,275 | 5,674 | 5,322 | 9,331 | 13,064 | 7,784 | 9,793 | 5,544 |
+| stream/CPU/Cpu | 0 | 1.1 | 0 | 0 | 0 | 0 | 0 | 0 | 7.03 |
+| stream/Client/WalSenderWaitForWal | 0 | 2.12 | 0 | 0 | 0 | 0 | 0 | 0 | 33.8 |
+| transaction/IPC/Other | 0 | 0 | 0.353 | 0.591 | 0 | 0 | 0 | 0 | 0 |
+| background/CPU/Cpu | 0 | 0 | 0 | 0 | 6.58 | 14 | 4.53 | 0 | 0 |
+| background/IPC/SyncRep | 0 | 0 | 0 | 0 | 0.894 | 0 | 0 | 0 | 0 |
+| background/IPC/WalApply | 0 | 0 | 0 | 0 | 1.37 | 0 | 0 | 0 | 0 |
+| background/Scheduler/Admission | 0 | 0 | 0 | 0 | 9.46 | 0 | 0.732 | 0 | 0 |
+| transaction/Scheduler/Admission | 0 | 0 | 0 | 0 | 101 | 3.71 | 0 | 0 | 0 |
+| background/IO/IoPool | 0 | 0 | 0 | 0 | 0 | 5.47 | 1.46 | 0 | 0 |
+| background/Scheduler/CpuQueue | 0 | 0 | 0 | 0 | 0 | 1.53 | 0 | 0 | 0 |
+| background/IO/DataFileRead | 0 | 0 | 0 | 0 | 0 | 0 | 0.892 | 0 | 0 |
+| background/Lock/object | 0 | 0 | 0 | 0 | 0 | 0 | 0.882 | 0 | 0 |
+| transaction/Lock/object | 0 | 0 | 0 | 0 | 0 | 0 | 31.7 | 0 | 0 |
+| stream/IPC/Other | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 5.42 |
+| stream/Scheduler/CpuQueue | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 14.6 |
+
+| Mean commit in the primary, ms | alone | switches | consumers | backfill | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fastest 90%: append | 0.022 | 0.025 | 0.027 | 0.028 | 0.044 | 0.036 | 0.03 | 0.032 | 0.02 |
+| fastest 90%: local_sync | 1.33 | 1.34 | 1.26 | 1.24 | 1.38 | 1.56 | 1.09 | 1.15 | 0.792 |
+| fastest 90%: quorum | 4.47 | 3.88 | 3.75 | 3.79 | 5.02 | 4.07 | 4.71 | 4.62 | 3.56 |
+| fastest 90%: apply | 2.36 | 2.54 | 2.21 | 2.57 | 9.98 | 2.69 | 2.74 | 2.37 | 1.79 |
+| fastest 90%: wakeup | 1.69 | 1.92 | 1.59 | 1.81 | 2.73 | 3.26 | 2.48 | 2.52 | 1.29 |
+| slowest 1%: append | 0.055 | 0.166 | 0.074 | 0.053 | 13.7 | 0.467 | 0.226 | 0.086 | 0.045 |
+| slowest 1%: local_sync | 2.35 | 2.19 | 2.03 | 2.34 | 1.5 | 2.32 | 1.47 | 1.23 | 1.63 |
+| slowest 1%: quorum | 8.33 | 7.49 | 8.08 | 2.86 | 6.08 | 7.29 | 9.37 | 8.46 | 6.91 |
+| slowest 1%: apply | 9.69 | 11.2 | 9.78 | 62.3 | 24.8 | 9.61 | 10.2 | 9.15 | 11 |
+| slowest 1%: wakeup | 3.45 | 3.56 | 3.62 | 1.94 | 2.53 | 4.31 | 3.45 | 4.05 | 3.64 |
+
+The switchover's maximum fell from 1,495 to 262 ms. The old primary held new transactions for 53 ms, its successor accepted writes
+about 15 ms later, and all 2,400 sessions had resumed after another 100 ms. The import and the reports took the rate below 45,000/s, and
+their backlog lasted through the index build.

@@ -171,3 +171,17 @@ session thread was 12-35 ms. No session waited measurably for a read, of which t
 
 **The last were last because of their machine.** Client 0 had 3.5 stolen cores, against 1.6 and none, and its p99 was over
 twice the others'. The latency rows measure the clients' backlog.
+
+## The new read path on the same VMs
+
+Four unthrottled runs of 15 s shared one load of 70 million parcels, with a restart before each. **Their tables were not checked, and they
+do not compare:** each restart elected another machine, compactions were still running, and the files had the old, larger indexes.
+
+| Build | Commits/s | Primary, us each | Remark |
+|---|---|---|---|
+| 8845d7e | 37,433 | 169 | |
+| b99f279 | 30,121 | 199 | 0.5 stolen cores |
+| 8845d7e | 14,241 | 217 | 2.8 idle cores and a short CPU queue; the cause was not examined |
+| b99f279 | 33,038 | 184 | 0.4 stolen cores, and 0.5 for compactions |
+
+A comparison needs a fixed primary, and a load for each build.
