@@ -65,6 +65,16 @@ def test_table_is_dropped_when_another_session_renames_a_label(node):
         assert capture_sql_state(session, "TABLE scratch") == "42P01"
 
 
+def test_index_is_shown_after_another_session_drops_its_extension(node):
+    node.execute("CREATE EXTENSION pg_trgm")
+    with node.connect() as session:
+        session.execute(f"{CREATE_TABLE}; CREATE INDEX words ON scratch"
+                        " USING gin (body gin_trgm_ops)")
+        node.execute("DROP EXTENSION pg_trgm")
+        (definition,) = session.execute("SELECT pg_get_indexdef('words'::regclass)").fetchone()
+        assert definition.endswith("USING gin (body gin_trgm_ops)")
+
+
 def test_session_moves_only_without_temporary_tables(shared_cluster):
     with (start_gateway(shared_cluster) as gateway, gateway.connect() as pinned,
           gateway.connect() as movable):

@@ -64,11 +64,11 @@ std::string format_operator_class(const catalog::Index& index, const BindEnviron
   if (index.method != catalog::IndexMethod::kGinTrigrams) {
     return index.method == catalog::IndexMethod::kGinPaths ? " jsonb_path_ops" : "";
   }
-  const std::string& schema_name =
-      find_installed_extension(environment.catalog, "pg_trgm").schema->name;
-  return std::ranges::count(environment.search_path, schema_name) > 0
+  // Another session's temporary table does not keep the extension from being dropped.
+  const catalog::Schema* schema = find_installed_extension(environment.catalog, "pg_trgm").schema;
+  return schema == nullptr || std::ranges::count(environment.search_path, schema->name) > 0
              ? " gin_trgm_ops"
-             : fmt::format(" {}.gin_trgm_ops", quote_identifier(schema_name));
+             : fmt::format(" {}.gin_trgm_ops", quote_identifier(schema->name));
 }
 
 std::string format_exclusion(const catalog::Table& table, const catalog::Index& index,
