@@ -1,10 +1,12 @@
 """A role learns nothing about hidden rows, objects and sessions."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
+from harness.system import wait_until
 from tests.integration.slot_support import hold_injection_point
 from tests.integration.sql_outcome import capture_outcome
 
@@ -24,6 +26,7 @@ SCHEMA = f"""
     GRANT ALL ON probes, calls TO reader;
     GRANT CREATE ON SCHEMA public TO reader"""
 HIDDEN_ROWS = "INSERT INTO salaries VALUES (1, 'other', 'hidden', 0), (3, 'other', 'hidden', 3)"
+SECURED = "GRANT SELECT ON salaries TO reader; ALTER TABLE salaries ENABLE ROW LEVEL SECURITY"
 
 JOINED = "SELECT id, secret, grade FROM salaries JOIN tenants USING (tenant) WHERE is_visible"
 INDEXED_VIEWS = {
@@ -157,6 +160,39 @@ def test_hidden_rows_change_no_row_count_of_a_plan(servers, connection, view, ou
         expected = observe_query(connection, query, "")
         assert str(expected).lower().count("loops") == 1
         assert observe_query(connection, query, HIDDEN_ROWS) == expected, query
+
+
+@pytest.mark.parametrize("relation", ["salaries", "filtered"])
+def test_secured_rows_change_no_row_count_of_a_plan(servers, connection, relation):
+    query = f"EXPLAIN (ANALYZE, TIMING OFF, SUMMARY OFF) SELECT FROM {relation} WHERE id = 1"
+    expected = observe_query(connection, query, SECURED)
+    assert "loops" in str(expected) and "cost" not in str(expected)
+    assert observe_query(connection, query, f"{SECURED}; {HIDDEN_ROWS}") == expected
+
+
+def test_secured_table_is_not_scanned(servers, connection):
+    plan, _ = observe_query(connection, "EXPLAIN TABLE salaries", SECURED)
+    assert [line.strip() for line, in plan[:3]] == ["Nested Loop", "->  Result", "Filter: false"]
+
+
+def test_error_of_a_cascade_shows_no_secured_row(servers, connection):
+    (sql_state, message), _ = observe_query(connection, "DELETE FROM probes WHERE id = 1", f"""
+        {SECURED}; {HIDDEN_ROWS};
+        ALTER TABLE salaries ADD FOREIGN KEY (id) REFERENCES probes ON DELETE SET NULL""")
+    assert sql_state == "23502" and "hidden" not in message
+
+
+def test_lock_shows_no_key_of_a_secured_row(servers, connection):
+    node = servers[0]
+    node.execute("CREATE TABLE cards (id int PRIMARY KEY); INSERT INTO cards VALUES (7);"
+                 "GRANT SELECT ON cards TO reader; ALTER TABLE cards ENABLE ROW LEVEL SECURITY")
+    query = "SELECT row_key FROM pg_locks WHERE NOT granted"
+    with ThreadPoolExecutor(1) as executor, node.connect(autocommit=False) as holder:
+        holder.execute("SELECT FROM cards FOR UPDATE")
+        executor.submit(node.execute, "DELETE FROM cards")
+        wait_until(lambda: node.execute(query) == [("(id)=(7)",)])
+        assert observe_query(connection, query, "")[0] == [(None,)]
+    node.execute("DROP TABLE cards")
 
 
 def test_reader_of_the_tables_gets_all_row_counts_of_a_plan(servers, connection):

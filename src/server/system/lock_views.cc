@@ -5,6 +5,7 @@
 #include "node/node.h"
 #include "server/session/session.h"
 #include "sql/access/privileges.h"
+#include "sql/access/redaction.h"
 #include "sql/ddl/column_options.h"
 #include "sql/engine/engine.h"
 #include "sql/functions/registry.h"
@@ -80,7 +81,7 @@ Value format_row_key(Oid table_oid, std::string_view key, sql::SessionContext& s
   if (table == nullptr || !table->primary_key ||
       transaction::get_storage_id(key) != table->storage_id ||
       !sql::Authorizer(session).has_privilege(table->schema_oid, sql::privilege::kUsage) ||
-      !sql::Authorizer(session).has_privilege(table->oid, sql::privilege::kSelect) ||
+      !sql::can_read_rows(*table, session) ||
       !transaction.get_reader().read_row(*table, key, row)) {
     return {};
   }

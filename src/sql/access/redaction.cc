@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sql/access/privileges.h"
+#include "sql/access/row_security.h"
 #include "transaction/transaction.h"
 
 namespace walshift::sql {
@@ -16,6 +17,11 @@ std::string_view get_error_field(const Error& error, ErrorField field) {
 
 }  // namespace
 
+bool can_read_rows(const catalog::Table& table, SessionContext& session) {
+  return Authorizer(session).has_privilege(table.oid, privilege::kSelect) &&
+         !(table.has_row_security && hides_rows(session, {table.oid}));
+}
+
 Error redact_row_values(const Error& error, Oid target_oid, SessionContext& session) {
   if (!error.get_state().starts_with("23")) {
     return error;
@@ -26,7 +32,7 @@ Error redact_row_values(const Error& error, Oid target_oid, SessionContext& sess
   const Authorizer authorizer(session);
   if (authorizer.is_superuser() ||
       (authorizer.has_privilege(target_oid, privilege::kSelect) && relation.table != nullptr &&
-       authorizer.has_privilege(relation.table->oid, privilege::kSelect))) {
+       can_read_rows(*relation.table, session))) {
     return error;
   }
   Error redacted(error.get_state(), "{}", error.get_message());

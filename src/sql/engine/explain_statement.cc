@@ -1,6 +1,7 @@
 // The methods of StatementPlan that serve EXPLAIN.
 #include <algorithm>
 
+#include "sql/access/row_security.h"
 #include "sql/engine/statement_plan.h"
 #include "sql/executor/execution.h"
 #include "sql/explain/explainer.h"
@@ -48,11 +49,16 @@ std::unique_ptr<Cursor> StatementPlan::explain_body(const PlanPtr& self,
     explainer.refer_to_common_table(*table);
   }
   explainer.add_subplans(root);
-  // The row counts inside a view tell which of its hidden rows satisfy the query's conditions.
+  // The row counts below a barrier tell which of its hidden rows satisfy the query's conditions.
   ExplainOptions options = *explain_;
   options.has_child_statistics =
-      std::ranges::all_of(required_privileges_, [&](const RequiredPrivilege& required) {
-        return required.view_oid == kInvalidOid || can_read_relation(required.object_oid, session);
+      std::ranges::all_of(required_privileges_,
+                          [&](const RequiredPrivilege& required) {
+                            return required.view_oid == kInvalidOid ||
+                                   can_read_relation(required.object_oid, session);
+                          }) &&
+      std::ranges::none_of(bound_.secured_references, [&](const SecuredReference& reference) {
+        return hides_rows(session, {reference.table_oid});
       });
   options.has_costs &= options.has_child_statistics;
   return std::make_unique<MaterializedCursor>("EXPLAIN",

@@ -98,6 +98,10 @@ Candidate plan_barrier(const FromItem& barrier, const Conjuncts& conjuncts, cons
     add_prefilter(split.inside, *condition, barrier, planner);
   }
   Candidate plan = planner.plan_item(barrier.children[0], split.inside, goal);
+  // Row-level security hides all rows. The duration of a scan would tell how many are in its range.
+  if (barrier.condition && barrier.condition->kind == ExpressionKind::kConstant) {
+    add_gate(plan, planner.list_conjuncts(barrier.condition));
+  }
   add_fallible_parts(plan, split, planner);
   add_conditions(plan, split.outside, planner.collect_live_variables(barrier), goal, planner);
   return plan;
