@@ -121,7 +121,7 @@ decompression about 4%. Reads from the disk itself were not profiled.
   for each statement.
 - **Each read waits for replay** to reach the commit LSN, because a standby may already show those commits. An unsafe build
   without that wait ran the warehouse 6% faster with 8 sessions and 11% with 32. Waiting only for the highest commit LSN
-  that has left the primary would be safe if every stream, heartbeat, seed and archive recorded it. It was not built.
+  that has left the primary seemed safe if every stream, heartbeat, seed and archive recorded it, but [is not](commit-path-cpu.md).
 - **A commit wakes its session once more,** only to release its locks and send a response that is already known.
 - Statistics cost 5% only while tables keep doubling: after 8 s of load they took under 2% in most runs. They are unchanged.
 - One session's single-row commit was not slower here: 930-1,230/s against PostgreSQL 18's 490-790/s, on three nodes each.
