@@ -170,11 +170,14 @@ class Store::Writer {
       return false;
     }
     sequence = std::min(sequence, database_.GetLatestSequenceNumber());
+    runtime::pause_at_injection_point("store_before_lookup");
     if (!read_stored_value(database_, snapshot, key, value)) {
       key_filter_.record_miss(key);
       return false;
     }
-    cache_.insert_value(key, sequence, value);
+    // The caches do not learn of FileIngester's keys, and a slow read can find one that is newer.
+    cache_.insert_value(key, sequence, value,
+                        snapshot != nullptr ? sequence : database_.GetLatestSequenceNumber());
     return true;
   }
 

@@ -85,12 +85,13 @@ bool ValueCache::find_value(std::string_view key, Sequence sequence, std::string
   return true;
 }
 
-void ValueCache::insert_value(std::string_view key, Sequence sequence, std::string_view value) {
+void ValueCache::insert_value(std::string_view key, Sequence sequence, std::string_view value,
+                              Sequence last_sequence) {
   const uint64_t hash = compute_checksum(key);
   ValueShard& shard = get_shard(hash);
   UniqueLock lock(shard.mutex);
   if (get_write_sequence(hash) <= sequence && shard.find_slot(hash, key) == nullptr) {
-    shard.append_entry(*this, hash, key, sequence, value);
+    shard.append_entry(*this, hash, key, last_sequence, value);
     lock.unlock();
     get_budget().enforce_capacity();
   }

@@ -34,9 +34,10 @@ class ValueCache final : public CacheBudget::Cache, private ValueShard::Owner {
   // kNewestState.
   bool find_value(std::string_view key, Sequence sequence, std::string& value);
 
-  // `value` must be from the state `sequence` or a later one. Has no effect if `key` may have been
-  // written after `sequence`.
-  void insert_value(std::string_view key, Sequence sequence, std::string_view value);
+  // `value` must be from a state between `sequence` and `last_sequence`, and serves those from
+  // `last_sequence` on. Has no effect if a batch may have written `key` after `sequence`.
+  void insert_value(std::string_view key, Sequence sequence, std::string_view value,
+                    Sequence last_sequence);
 
   // Starts loading the entries of a few keys, given by compute_checksum, into the processor's
   // cache.

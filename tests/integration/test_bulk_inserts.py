@@ -226,6 +226,24 @@ def test_rows_are_hidden_until_the_commit(start_cluster):
             reader.execute("ROLLBACK")
 
 
+def test_lookup_that_spans_the_start_of_a_commit_finds_no_row(node):
+    row_ids = range(5000, 5010)  # The cache also rejects a value whose hash has just been written.
+    with node.connect() as connection, ThreadPoolExecutor(len(row_ids) + 1) as executor:
+        connection.execute(f"BEGIN; {INSERT_WIDE_ROWS.format(1, ROW_COUNT)}")
+        # This commit discards the table's key filter, which would answer the lookups. Its keys lie
+        # outside the ranges of the other's, whose replay therefore needs no lookup.
+        node.execute("INSERT INTO items SELECT -id, NULL, 100 FROM generate_series(1, 3000) id")
+        with hold_injection_point(node, "chunked_commit_before_commit") as wait_for_blocks:
+            with hold_injection_point(node, "store_before_lookup") as wait_for_lookups:
+                lookups = [executor.submit(node.execute, f"SELECT * FROM items WHERE id = {row_id}")
+                           for row_id in row_ids]
+                wait_for_lookups(len(row_ids))
+                commit = executor.submit(connection.execute, "COMMIT")
+                wait_for_blocks()
+            assert [row for lookup in lookups for row in lookup.result()] == []
+        commit.result()
+
+
 def test_blocks_replace_rows_whose_deletion_is_not_drained(node):
     rows = make_rows(range(ROW_COUNT))
     with node.connect() as connection:

@@ -22,7 +22,7 @@ class CacheBudgetTest : public testing::Test {
         EXPECT_TRUE(value.starts_with(key));
         return true;
       }
-      values.insert_value(key, 0, fmt::format("{:{}}", key, kValueSize));
+      values.insert_value(key, 0, fmt::format("{:{}}", key, kValueSize), 0);
       return false;
     });
   }

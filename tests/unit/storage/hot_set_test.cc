@@ -167,7 +167,7 @@ TEST(ValueCacheTest, VisitsExactlyTheCachedKeysAfterEvictions) {
   budget->set_reserved_size(budget->get_capacity() - (size_t{512} << 10));
   ValueCache cache(budget);
   for (int index = 0; index < kKeyCount; ++index) {
-    cache.insert_value(make_key(index), 0, std::string(index * 37 % 900, 'x'));
+    cache.insert_value(make_key(index), 0, std::string(index * 37 % 900, 'x'), 0);
   }
   std::set<std::string> visited_keys;
   ValueCache::Cursor cursor;
