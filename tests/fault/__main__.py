@@ -26,6 +26,8 @@ def parse_options():
                              help="add DDL, large transactions, foreign keys and member lists")
         command.add_argument("--inventory", action="store_true",
                              help="add reservations, triggers, index builds, backfills and shards")
+        command.add_argument("--bulk-loads", action="store_true",
+                             help="add large inserts into partitions, and notifications")
 
     def add_local_command(name, function, count=None, **load):
         command = add_command(name, function)

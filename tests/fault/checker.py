@@ -6,6 +6,7 @@ import itertools
 import math
 
 from harness.server import format_lsn
+from tests.fault.bulk_loads import check_bulk_loads
 from tests.fault.datasets.checker import check_datasets
 from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, DatasetChange, Drop,
                                  Fault, FinalState, IndexBuild, LeadershipChange, LevelCheck,
@@ -36,7 +37,8 @@ def find_violations(history):
         checker.check_streams(), checker.check_slot_contents(), checker.check_stream_errors(),
         checker.check_listings(), checker.check_levels(), checker.check_sqlstates(),
         checker.check_polls(), checker.check_undone_creations(), checker.check_zones(),
-        check_datasets(history), check_inventory(history), check_member_lists(history)))
+        check_datasets(history), check_inventory(history), check_bulk_loads(history),
+        check_member_lists(history)))
 
 
 def count_operations(history):

@@ -272,6 +272,35 @@ class ReplicaComparison(Operation):
 
 
 @dataclass(kw_only=True)
+class BulkLoad(Operation):
+    """A transaction that inserts `row_count` consecutive ids into a partition, and notifies."""
+
+    id: int
+    lane: int
+    first_id: int
+    row_count: int
+    # When COMMIT was sent, or None if it was not.
+    commit_time: float | None = None
+
+
+@dataclass(kw_only=True)
+class CargoRead(Operation):
+    """One snapshot's (id, lane, first_id, row_count) of loads, and summaries of their rows."""
+
+    loads: list = field(default_factory=list, repr=False)
+    # For each access path, the (load id, partition, row count, sum of ids) rows.
+    summaries: list = field(default_factory=list)
+    is_final: bool = False
+
+
+@dataclass(kw_only=True)
+class Listening(Operation):
+    """The notifications of one session, whose LISTEN succeeded before start_time."""
+
+    load_ids: list = field(default_factory=list, repr=False)
+
+
+@dataclass(kw_only=True)
 class MemberList(Operation):
     """The (id, name, state) rows of walshift_members."""
 

@@ -48,7 +48,8 @@ def run_operations(cluster, dsns, options, operations):
     if options.sessions:
         load_schema(cluster.get_primary(), PARCEL_COUNT)
     with Workload(dsns, cluster.directory, consumer_count=4, is_extended=options.extended,
-                  has_inventory=options.inventory) as workload:
+                  has_inventory=options.inventory,
+                  has_bulk_loads=options.bulk_loads) as workload:
         with OrderLoad(dsns, cluster.directory, options.sessions, options.rate) as order_load:
             def wait_for_clients():
                 start_time = time.monotonic()

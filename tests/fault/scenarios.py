@@ -115,7 +115,8 @@ def record_history(options):
         load_schema(Server("primary", format_multi_host_dsn(options.dsn)), PARCEL_COUNT)
     with Workload(options.dsn, directory, options.consumers, is_extended=options.extended,
                   added_nodes=options.added_node, removed_nodes=options.removed_node,
-                  has_inventory=options.inventory) as workload:
+                  has_inventory=options.inventory,
+                  has_bulk_loads=options.bulk_loads) as workload:
         workload.history.append(Fault(name="replacement", nodes=options.replaced_node,
                                       end_time=math.inf, is_disk_replaced=True))
         with OrderLoad(options.dsn, directory, options.sessions, options.rate) as order_load:

@@ -113,7 +113,8 @@ def run_workload(options, nodes, directory, seed, consumer_count=0, check_result
         load_schema(wait_for_roles(nodes)[0], PARCEL_COUNT)
     gateway = Gateway(options.binary, nodes[0], GATEWAY_PORT, list(map(get_client_address, nodes)))
     with Workload(dsns, directory, consumer_count, is_extended=options.extended,
-                  gateway=gateway, has_inventory=options.inventory) as workload:
+                  gateway=gateway, has_inventory=options.inventory,
+                  has_bulk_loads=options.bulk_loads) as workload:
         with OrderLoad(dsns, directory, options.sessions, options.rate) as order_load:
             trial = Trial(nodes, workload, seed, options.recovery_timeout)
             trial.wait_for_clients(120)

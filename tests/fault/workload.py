@@ -10,7 +10,7 @@ from concurrent import futures
 from harness.checker import Violation
 from harness.server import parse_lsn
 from harness.system import wait_until
-from tests.fault import member_lists, slot_clients, table_clients
+from tests.fault import bulk_loads, member_lists, slot_clients, table_clients
 from tests.fault.datasets import clients as dataset_clients
 from tests.fault.datasets.consumer import DatasetConsumer
 from tests.fault.history import HistoryWriter
@@ -31,11 +31,13 @@ class Workload:
     tests.fault.datasets and tests.fault.member_lists. `added_nodes` are the indexes of the nodes
     that are not members at the start, and `removed_nodes` of those that are not at the end.
     `gateway` adds writers and readers behind that Gateway, which is killed at random times.
-    `has_inventory` adds the clients of tests.fault.inventory.
+    `has_inventory` adds the clients of tests.fault.inventory, and `has_bulk_loads` those of
+    tests.fault.bulk_loads.
     """
 
     def __init__(self, dsns, output_directory, consumer_count=0, slowdown=1, is_extended=False,
-                 added_nodes=(), removed_nodes=(), gateway=None, has_inventory=False):
+                 added_nodes=(), removed_nodes=(), gateway=None, has_inventory=False,
+                 has_bulk_loads=False):
         self.dsns = dsns
         self._gateway = gateway
         self.output_directory = output_directory
@@ -46,6 +48,7 @@ class Workload:
         self._member_nodes = [node for node in range(len(dsns)) if node not in added_nodes]
         self._is_extended = is_extended
         self._has_inventory = has_inventory
+        self._has_bulk_loads = has_bulk_loads
         self._switches_modes = consumer_count == 0
         self._consumer_names = [f"continuous{index}" for index in range(consumer_count or 0)]
         self._slots = [slot_clients.SLOT_PREFIX + name for name in self._consumer_names]
@@ -64,6 +67,8 @@ class Workload:
             if self._has_inventory:
                 for module in reservations, replicas, indexes, triggers:
                     session.execute(module.SCHEMA)
+            if self._has_bulk_loads:
+                session.execute(bulk_loads.SCHEMA)
         self._wait_for_replay()
         for node in range(len(self.dsns)):
             self._start_process("writers", Workload._run_table_clients, node)
@@ -78,6 +83,9 @@ class Workload:
                 self._start_process("writers", Workload._run_clients, node,
                                     reservations.CLIENTS + indexes.CLIENTS * (node is not None))
             self._start_process("consumers", replicas.run_rounds)
+        if self._has_bulk_loads:
+            for node in [*range(len(self.dsns))] + [None] * bool(self._gateway):
+                self._start_process("writers", Workload._run_clients, node, bulk_loads.CLIENTS)
         for index, name in enumerate(self._consumer_names):
             self._start_process("consumers", slot_clients.run_continuous_consumer,
                                 index % len(self.dsns), name)
@@ -148,6 +156,8 @@ class Workload:
             self._run_on_each_node(member_lists.read_final_members)
         if self._has_inventory:
             self._run_on_each_node(reservations.read_final_stock)
+        if self._has_bulk_loads:
+            self._run_on_each_node(bulk_loads.read_final_cargo)
 
     def try_on_node(self, node, function):
         """Calls `function` with a new session. Returns False after a database error."""
