@@ -83,7 +83,9 @@ def run_traffic(cluster: BaseCluster, workload: Workload, session_count: int, di
              *(f"--file={directory / name}@{weight}" for name, weight in workload.weights.items())],
             stdout=output, stderr=output) as process:
         try:
-            wait_until(lambda: output_path.stat().st_size > 0, "pgbench to connect")
+            wait_until(lambda: process.poll() is not None or session_count <= primary.fetch_value(
+                "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'pgbench'"),
+                "pgbench to connect")
             time.sleep(options.warmup_seconds)
             first_sample = sample_cpu(cluster, primary)
             with contextlib.suppress(subprocess.TimeoutExpired):
@@ -157,7 +159,8 @@ def measure_workload(cluster: BaseCluster, workload: Workload, session_count: in
     latencies = latencies[(end_times >= first.wall_time) & (end_times < last.wall_time)]
     if (count := len(latencies)) == 0:
         raise CommandError(f"no transaction ended within the measured {options.seconds} s")
-    return {RATE: count / (last.wall_time - first.wall_time),
+    # After slow logins, pgbench ends within the interval.
+    return {RATE: count / (min(last.wall_time, float(end_times.max())) - first.wall_time),
             "primary CPU, µs": 1e6 * (last.primary_seconds - first.primary_seconds) / count,
             "all nodes' CPU, µs": 1e6 * (last.total_seconds - first.total_seconds) / count,
             "p99, ms": compute_percentile(latencies, 99) / 1000}
