@@ -185,3 +185,8 @@ do not compare:** each restart elected another machine, compactions were still r
 | b99f279 | 33,038 | 184 | 0.4 stolen cores, and 0.5 for compactions |
 
 A comparison needs a fixed primary, and a load for each build.
+
+## Thirty minutes
+
+Short runs end before compaction reaches its steady state, and before the updates have spread over the levels. Does the
+cluster hold the customer's present 20,000/s for a whole peak day on 12 GB in 1.2 GB, and which phase is the worst?
