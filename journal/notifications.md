@@ -35,5 +35,5 @@ The chunks of a large commit are held in memory until its commit record. A stand
 some, and ends its listeners at that record. Storing them would have changed the format of open transactions for a case
 that lasts seconds.
 
-A commit of `LISTEN` or `UNLISTEN` replaces the session's whole set of channels under the hub's mutex, so 5,000 separate
-`LISTEN` commands in one session take 15 s (PostgreSQL: 0.7 s). The hub should add and remove single channels instead.
+A commit of `LISTEN` or `UNLISTEN` first replaced the session's whole set of channels under the hub's mutex, so 5,000
+separate `LISTEN` commands in one session took 15 s (PostgreSQL: 0.7 s). The hub now adds and removes single channels: 0.8 s.

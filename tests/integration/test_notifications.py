@@ -30,6 +30,8 @@ STATEMENTS = """
     SELECT pg_notify('a', repeat('x', 8000))
     SELECT pg_notify(repeat('a', 64), '')
     SELECT pg_notify(NULL, '')
+    NOTIFY a, 'kept'; UNLISTEN *; LISTEN a; LISTEN e; UNLISTEN e; NOTIFY e; NOTIFY d
+    UNLISTEN a; LISTEN a; NOTIFY a, 'kept again'
     UNLISTEN *; NOTIFY a
     LISTEN a
     DISCARD ALL

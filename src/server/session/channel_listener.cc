@@ -35,32 +35,34 @@ void ChannelListener::prepare_commit() {
   if (!is_listening()) {
     sent_lsn_ = session_.get_node().get_database().get_applied_watermark().get_lsn();
   }
-  Channels channels = channels_;
   for (const Command& command : commands_) {
     if (command.is_listen) {
-      channels.insert(command.channel);
+      listener_.add_channel(command.channel);
     }
   }
-  listener_.set_channels(std::move(channels));
 }
 
 void ChannelListener::end_transaction(bool is_committed) {
   if (commands_.empty()) {
     return;
   }
-  if (!is_committed) {
-    commands_.clear();
-  }
+  std::vector<std::string> named_channels;
   for (Command& command : std::exchange(commands_, {})) {
-    if (command.is_listen) {
-      channels_.insert(std::move(command.channel));
-    } else if (command.channel.empty()) {
-      channels_.clear();
-    } else {
+    if (is_committed && command.is_listen) {
+      channels_.insert(command.channel);
+    } else if (is_committed && command.channel.empty()) {
+      std::ranges::copy(std::exchange(channels_, {}), std::back_inserter(named_channels));
+    } else if (is_committed) {
       channels_.erase(command.channel);
     }
+    named_channels.push_back(std::move(command.channel));
   }
-  listener_.set_channels(channels_);
+  // Only now, because a channel that is listened to again must lose no notification.
+  for (const std::string& channel : named_channels) {
+    if (!channels_.contains(channel)) {
+      listener_.remove_channel(channel);
+    }
+  }
   ++version_;
 }
 

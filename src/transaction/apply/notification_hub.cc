@@ -8,14 +8,38 @@ namespace walshift::transaction {
 
 using EntryPtr = NotificationHub::EntryPtr;
 
-void NotificationHub::Listener::set_channels(Channels channels) {
+void NotificationHub::Listener::add_channel(const std::string& channel) {
   const LockGuard guard(hub_.mutex_);
-  hub_.replace_channels(*this, std::move(channels));
+  hub_.add_channel(*this, channel);
 }
 
-void NotificationHub::Listener::resume_channels(Channels channels, Lsn lsn) {
+void NotificationHub::Listener::remove_channel(const std::string& channel) {
+  const Channels::node_type removed = channels_.extract(channel);
+  if (!removed) {
+    return;
+  }
   const LockGuard guard(hub_.mutex_);
-  hub_.replace_channels(*this, std::move(channels));
+  if (const auto entry = hub_.channels_.find(removed.value());
+      entry != hub_.channels_.end() && entry->second.erase(this) > 0 && entry->second.empty()) {
+    hub_.channels_.erase(entry);
+  }
+  if (channels_.empty()) {
+    hub_.clear_backlog(*this);
+    hub_.listeners_.erase(this);
+  }
+}
+
+NotificationHub::Listener::~Listener() {
+  while (!channels_.empty()) {
+    remove_channel(*channels_.begin());
+  }
+}
+
+void NotificationHub::Listener::resume_channels(const Channels& channels, Lsn lsn) {
+  const LockGuard guard(hub_.mutex_);
+  for (const std::string& channel : channels) {
+    hub_.add_channel(*this, channel);
+  }
   has_missed_entry_ = !channels_.empty() && lsn < hub_.history_start_lsn_;
   for (auto entry = std::ranges::upper_bound(hub_.history_, lsn, {}, &Entry::commit_lsn);
        entry != hub_.history_.end(); ++entry) {
@@ -30,24 +54,10 @@ std::optional<std::vector<EntryPtr>> NotificationHub::Listener::take_entries() {
   return has_missed_entry_ ? std::nullopt : std::optional(hub_.clear_backlog(*this));
 }
 
-void NotificationHub::replace_channels(Listener& listener, Channels channels) {
-  for (const std::string& channel : listener.channels_) {
-    if (const auto entry = channels_.find(channel); !channels.contains(channel) &&
-                                                    entry->second.erase(&listener) > 0 &&
-                                                    entry->second.empty()) {
-      channels_.erase(entry);
-    }
-  }
-  listener.channels_ = std::move(channels);
-  for (const std::string& channel : listener.channels_) {
-    channels_[channel].insert(&listener);
-  }
-  if (listener.channels_.empty()) {
-    clear_backlog(listener);
-    listeners_.erase(&listener);
-  } else {
-    listeners_.insert(&listener);
-  }
+void NotificationHub::add_channel(Listener& listener, const std::string& channel) {
+  listener.channels_.insert(channel);
+  listeners_.insert(&listener);
+  channels_[channel].insert(&listener);
 }
 
 void NotificationHub::queue_entry(Listener& listener, const EntryPtr& entry) {

@@ -38,12 +38,13 @@ class NotificationHub {
    public:
     explicit Listener(NotificationHub& hub) : hub_(hub) {}
     Listener(const Listener&) = delete;
-    ~Listener() { set_channels({}); }
+    ~Listener();
 
-    // Selects the entries of later commits.
-    void set_channels(Channels channels);
-    // Likewise for a new listener, which also gets the entries of the commits after `lsn`.
-    void resume_channels(Channels channels, Lsn lsn);
+    // These select the entries of later commits.
+    void add_channel(const std::string& channel);
+    void remove_channel(const std::string& channel);
+    // For a new listener, which also gets the entries of the commits after `lsn`.
+    void resume_channels(const Channels& channels, Lsn lsn);
 
     // Returns nullopt if the listener has missed an entry.
     std::optional<std::vector<EntryPtr>> take_entries();
@@ -53,8 +54,8 @@ class NotificationHub {
 
     NotificationHub& hub_;
     const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
-    // The hub's mutex guards the rest.
     Channels channels_;
+    // The hub's mutex guards the rest.
     std::vector<EntryPtr> entries_;
     size_t backlog_size_ = 0;
     bool has_missed_entry_ = false;
@@ -83,7 +84,7 @@ class NotificationHub {
 
  private:
   void dispatch_entries();
-  void replace_channels(Listener& listener, Channels channels) REQUIRES(mutex_);
+  void add_channel(Listener& listener, const std::string& channel) REQUIRES(mutex_);
   void queue_entry(Listener& listener, const EntryPtr& entry) REQUIRES(mutex_);
   std::vector<EntryPtr> clear_backlog(Listener& listener) REQUIRES(mutex_);
   void drop_backlog(Listener& listener, runtime::WakeupList& wakeups) REQUIRES(mutex_);
