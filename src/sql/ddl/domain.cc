@@ -149,7 +149,7 @@ void drop_domain(const catalog::Domain& domain, bool is_cascade, Context& contex
         editor.drop_column(column.name, /*is_missing_ok=*/true, is_cascade);
       }
     }
-    editor.apply_edits();
+    editor.apply_edits({.lock_mode = LockMode::kAccessExclusive, .is_cascade = is_cascade});
   }
   context.drop_object(domain.oid);
 }

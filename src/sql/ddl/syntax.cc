@@ -39,9 +39,13 @@ void require_permanent_relation(const Node& range_variable) {
 }
 
 void check_storage_parameters(const Node& options) {
-  constexpr std::string_view kTuningParameters[] = {"deduplicate_items", "fillfactor",
+  constexpr std::string_view kTuningParameters[] = {"deduplicate_items",
+                                                    "fastupdate",
+                                                    "fillfactor",
+                                                    "gin_pending_list_limit",
                                                     "log_autovacuum_min_duration",
-                                                    "parallel_workers", "toast_tuple_target"};
+                                                    "parallel_workers",
+                                                    "toast_tuple_target"};
   mark_fields_read(options);
   for (const Node& option : options) {
     const std::string& name = option["defname"].get_string();

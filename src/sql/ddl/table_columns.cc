@@ -322,23 +322,27 @@ void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool 
   drop_dependent_views(table_.oid, number, fmt::format("column {} of table {}", name, table_.name),
                        is_cascade, context_);
 
-  drop_column_sequences(number, is_cascade);
-
   const auto has_column = [&](const auto& object) {
     return absl::c_linear_search(object.columns, number);
   };
-  std::erase_if(table_.foreign_keys, has_column);
   const auto uses_column = [&](const catalog::Index& index) {
     return has_column(index) || absl::c_linear_search(index.expression_columns, number) ||
            absl::c_linear_search(index.included_columns, number);
   };
+  // These go first, because storing the table binds each expression that has a qualified call.
+  std::erase_if(table_.checks, has_column);
+  std::erase_if(table_.indexes, [&](const catalog::Index& index) {
+    return index.has_expressions() && uses_column(index);
+  });
+  drop_column_sequences(number, is_cascade);
+
+  std::erase_if(table_.foreign_keys, has_column);
   for (const catalog::Index* index : original_->list_indexes()) {
     if (uses_column(*index)) {
       drop_index_dependents(index->oid, fmt::format("column {} of table {}", name, table_.name),
                             is_cascade);
     }
   }
-  std::erase_if(table_.checks, has_column);
   std::erase_if(table_.indexes, uses_column);
   if (table_.primary_key && uses_column(*table_.primary_key)) {
     table_.primary_key.reset();
