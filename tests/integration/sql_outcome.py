@@ -29,7 +29,8 @@ def describe_statement(connection, statement):
 
 def read_outcome(connection, statement, is_ordered=False, is_binary=False):
     """Returns the SQLSTATE of `statement`, or its description and unparsed rows."""
-    if b"$1" in statement:
+    # In these statements, $1 is a parameter of what they define.
+    if b"$1" in statement and not statement.startswith((b"CREATE FUNCTION", b"PREPARE")):
         return describe_statement(connection, statement)
     result = (connection.pgconn.exec_params(statement, [], result_format=Format.BINARY)
               if is_binary else connection.pgconn.exec_(statement))

@@ -1,3 +1,5 @@
+CREATE SCHEMA partitions
+SET search_path = partitions
 -- Definitions
 CREATE TABLE bad (a int, b int) PARTITION BY LIST (a, b)
 CREATE TABLE bad (a int) PARTITION BY RANGE (b)
@@ -228,3 +230,10 @@ UPDATE sizes_1 SET width = 9
 SELECT conname FROM pg_constraint WHERE conrelid = 'sizes_1'::regclass
 DROP TABLE sizes, sizes_2, sizes_3
 DROP DOMAIN positive
+-- The partitions lose a column with its domain.
+CREATE DOMAIN weight AS int NOT NULL DEFAULT 1
+ALTER TABLE parcels ADD weight weight
+DROP DOMAIN weight CASCADE
+INSERT INTO parcels VALUES (2, 'away')
+SELECT * FROM parcels_sent
+DROP SCHEMA partitions CASCADE

@@ -147,7 +147,7 @@ SELECT * FROM clerks_view
 SELECT rowsecurity FROM pg_tables WHERE tablename = 'secrets'
 ALTER TABLE secrets DISABLE ROW LEVEL SECURITY; SET ROLE variants_clerk
 EXECUTE read_secrets
-RESET ROLE; DROP SCHEMA variants CASCADE; DROP ROLE variants_clerk, variants_owner
+RESET ROLE
 -- Clauses that are valid although nothing reads them.
 CREATE TABLE unread (a int CONSTRAINT required NOT NULL CHECK (a > 0) NO INHERIT, b int) WITH (toast.autovacuum_enabled = off); CREATE VIEW unread_view AS SELECT 1
 UPDATE unread SET (a, b) = (a + 1, b - 1); ALTER VIEW unread_view RESET (security_barrier); DROP TABLE unread; DROP VIEW unread_view
@@ -160,9 +160,19 @@ INSERT INTO zones VALUES (70, NULL)
 UPDATE zones SET id = id + 100 WHERE id = 7
 SELECT id, name::text FROM zones WHERE tags @> '{7}' ORDER BY id
 SELECT count(*) FROM pg_indexes WHERE tablename = 'zones_high'
-ALTER TABLE zones ENABLE ROW LEVEL SECURITY; GRANT ALL ON zones, zones_low TO variants_reader; SET ROLE variants_reader
+ALTER TABLE zones ENABLE ROW LEVEL SECURITY; GRANT ALL ON zones, zones_low TO variants_reader; GRANT USAGE ON SCHEMA variants TO variants_reader; SET ROLE variants_reader
 SELECT (SELECT count(*) FROM zones), (SELECT count(*) FROM zones_low)
 INSERT INTO zones VALUES (1)
 UPDATE zones SET id = 1
 DELETE FROM zones WHERE id = 1
-RESET ROLE; DROP TABLE zones; DROP DOMAIN zone_name; DROP ROLE variants_reader
+RESET ROLE; DROP TABLE zones; DROP DOMAIN zone_name
+CREATE TABLE tagged (tags int[]); CREATE INDEX ON tagged USING gin (tags) WITH (fastupdate = off, gin_pending_list_limit = 64)
+-- A column is dropped with a check and an index that have qualified calls.
+CREATE FUNCTION is_small(size int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT size < 5'
+CREATE EXTENSION pgcrypto
+CREATE TABLE boxes (id int, size int CHECK (is_small(size)), label text)
+CREATE INDEX ON boxes (variants.digest(label, 'md5'))
+ALTER TABLE boxes DROP size
+ALTER TABLE boxes DROP label
+INSERT INTO boxes VALUES (1) RETURNING *
+DROP TABLE boxes; DROP EXTENSION pgcrypto; DROP SCHEMA variants CASCADE; DROP ROLE variants_clerk, variants_owner, variants_reader
