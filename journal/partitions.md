@@ -51,3 +51,15 @@ Walshift committed 36,083 transactions/s, and PostgreSQL 18 at best 9,082. A tri
 About 4,200 statements of PostgreSQL 18's regression tests were compared once. Besides refusals, newer grammar, the precedence of errors
 and details of the catalogs, these differ: `ATTACH` does not reuse an invalid partitioned index, a unique constraint cannot be attached
 to a primary key's index, and `CREATE OR REPLACE TRIGGER` on the parent gets 42710 if a partition has its own trigger of that name.
+
+## Review beside other sessions
+
+All ordered pairs of 30 statements (row moves, foreign key actions, `ATTACH`, `DETACH`, `TRUNCATE`) ran against PostgreSQL 18
+in three configurations, 2,700 in all. None left a row without its parent. The results differed only where one server
+refused the second statement, mostly Walshift with 40001 after a change of the partitions. Two 25 s runs of seven random
+sessions lost no update and no row.
+
+One fault needed no concurrency: `DELETE` of a referenced row under a deferred key, then `DETACH` of the partition with
+the referencing row, committed. The check at the commit no longer saw that partition, which kept a valid foreign key.
+PostgreSQL 18 commits it too. `DETACH` now gets 55006 while a table above it has a deferred violation. Copying the violation
+to the detached table would also accept a transaction that inserts the parent again, but needs a mapping of the keys.

@@ -146,6 +146,19 @@ def test_referenced_partition_is_not_detached(node, is_detach_first):
     assert run_after_commit(node, *statements[::-1 if is_detach_first else 1]) == "23503"
 
 
+@pytest.mark.parametrize("parent, partition", [("orders", "orders_3"), ("orders_3", "orders_3a")])
+def test_detached_partition_escapes_no_deferred_check(node, parent, partition):
+    node.execute(f"""
+        CREATE TABLE customers (id int PRIMARY KEY); INSERT INTO customers VALUES (0), (7), (8);
+        {ADD_MARCH} PARTITION BY HASH (id);
+        CREATE TABLE orders_3a PARTITION OF orders_3 FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+        INSERT INTO orders VALUES (3, 3, 7);
+        ALTER TABLE orders ADD FOREIGN KEY (total) REFERENCES customers INITIALLY DEFERRED""")
+    detach = f"ALTER TABLE {parent} DETACH PARTITION {partition}"
+    assert capture_sql_state(node, f"DELETE FROM customers WHERE id = 7; {detach}") == "55006"
+    node.execute(f"DELETE FROM customers WHERE id = 8; {detach}; DROP TABLE {partition}")
+
+
 def test_no_row_is_lost_while_partitions_and_their_indexes_change(node):
     node.execute("CREATE TABLE orders_rest PARTITION OF orders DEFAULT;"
                  "INSERT INTO orders SELECT n, n, 0 FROM generate_series(3, 9) n")

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include <algorithm>
+#include <span>
 
 #include "catalog/partition_tree.h"
 #include "sql/ddl/bounds_validator.h"
@@ -150,6 +151,22 @@ void check_unreferenced(const Table& table, const catalog::ForeignKey& key, cons
   }
 }
 
+// The commit looks for the rows of a deferred violation only in the partitions that its table has
+// by then, and `table` keeps the foreign key.
+void check_no_deferred_violation(const Table& table, std::span<const Table* const> ancestors,
+                                 Context& context) {
+  const DeferredChecks& checks = context.get_session().get_deferred_checks();
+  for (const DeferredViolation& violation :
+       std::span(checks.violations).first(checks.modes.violation_count)) {
+    if (std::ranges::count(ancestors, violation.child_oid, &Table::oid) > 0) {
+      throw Error(sql_state::kObjectInUse,
+                  "cannot detach \"{}\" because a deferred foreign key check is pending",
+                  table.name)
+          .with_hint("Run SET CONSTRAINTS ALL IMMEDIATE first.");
+    }
+  }
+}
+
 void detach_partition(const Node& definition, const Table& parent, Context& context) {
   if (definition["concurrent"].get_boolean()) {
     check_outside_transaction_block("ALTER TABLE ... DETACH CONCURRENTLY", context);
@@ -176,6 +193,7 @@ void detach_partition(const Node& definition, const Table& parent, Context& cont
     context.check_table_not_in_use(*catalog.find_table(oid), "ALTER TABLE");
   }
   const std::vector<const Table*> lineage = catalog.list_lineage(parent);
+  check_no_deferred_violation(table, lineage, context);
   for (const Oid child_oid : parent.child_oids) {
     const Table* child = catalog.find_table(child_oid);
     for (const catalog::ForeignKey& key :
