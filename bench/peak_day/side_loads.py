@@ -54,6 +54,10 @@ def backfill_table(cluster: Cluster, deadline: float) -> Figures:
                         f"--backfill-seconds={max(0.1, deadline - read_clock())}") as process:
         sleep_until(deadline)
         [row_count] = wait_for_consumer(process)
+    state = primary.fetch_value("SELECT backfill_state FROM walshift_slots "
+                                f"WHERE slot_name = '{name}'")
+    if state == "done" and row_count != (parcel_count := fetch_parcel_count(primary)):
+        raise Violation(f"the backfill ended after {row_count} of {parcel_count} parcels")
     drop_slot(primary, name)
     primary.execute("DROP PUBLICATION parcels")
     return {"backfilled rows": row_count}

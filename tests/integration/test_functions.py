@@ -246,6 +246,19 @@ def test_default_calls_the_overload_that_matches_best(session):
     assert session.execute("INSERT INTO roots DEFAULT VALUES RETURNING *").fetchone() == (0, "user")
 
 
+@pytest.mark.parametrize("statement, query", [
+    ("ALTER TABLE labels ALTER label SET DEFAULT upper('a')",
+     "INSERT INTO labels DEFAULT VALUES RETURNING label"),
+    ("ALTER TABLE labels ALTER label TYPE text USING '' || upper(label)", "TABLE labels"),
+    ("PREPARE echo_label(text) AS SELECT $1", "EXECUTE echo_label(upper('a'))")])
+def test_call_in_a_utility_statement_follows_the_search_path(session, statement, query):
+    session.execute(f"""
+        CREATE TABLE labels (label text); INSERT INTO labels VALUES ('a');
+        CREATE FUNCTION upper(text) RETURNS text LANGUAGE sql AS $$SELECT 'user'$$;
+        SET search_path = public, pg_catalog; {statement}""")
+    assert session.execute(query).fetchall() == [("user",)]
+
+
 CALLS_OUTSIDE_QUERIES = [
     "ALTER TABLE items ADD code int DEFAULT vault.get_code()",
     "ALTER TABLE items ADD code int GENERATED ALWAYS AS (vault.get_code()) STORED",
