@@ -32,6 +32,7 @@ VERSION_4_STATEMENTS = {
     "function in a check": "ALTER TABLE items ADD CHECK (id < pg_catalog.pg_size_bytes('1 GB'))",
     "function in an index": "CREATE INDEX ON items (sha384(label))",
     "function in a view": "CREATE VIEW tiles AS SELECT ntile(2) OVER (ORDER BY id) FROM items",
+    "system relation in a view": "CREATE VIEW states AS SELECT state FROM pg_stat_activity",
     "function in a row filter":
         "ALTER PUBLICATION feed SET TABLE items WHERE (sha224(label) > 'a')",
     "type in a check": "ALTER TABLE items ADD CHECK ('(0,1)'::tid IS NOT NULL)",
@@ -199,3 +200,18 @@ def test_previous_release_replays_and_decodes_what_an_upgraded_primary_writes(
     check_nodes()
     finish_upgrade(old_cluster)
     check_nodes()
+
+
+def test_view_of_the_previous_release_keeps_the_columns_of_a_system_relation(walshift_binary):
+    """Later releases have inserted columns into these relations."""
+    queries = {
+        "activity": "SELECT usename, state FROM pg_stat_activity WHERE pid = pg_backend_pid()",
+        "methods": "SELECT * FROM pg_am WHERE amname = 'btree'"}
+    with run_cluster(get_release_binary(), 1, {}) as cluster:
+        node = cluster.get_primary()
+        for name, query in queries.items():
+            node.execute(f"CREATE VIEW {name} AS {query}")
+        expected = {name: node.execute(query) for name, query in queries.items()}
+        assert all(expected.values())
+        upgrade_node(node, walshift_binary)
+        assert {name: node.execute(f"TABLE {name}") for name in queries} == expected

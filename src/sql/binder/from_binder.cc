@@ -448,7 +448,7 @@ FromItem bind_catalog_relation(const Node& node, Scope& scope) {
     if (std::optional<FromItem> item = find_catalog_relation(node, relation, scope)) {
       relation.is_catalog_relation = true;
       if (source != nullptr) {
-        restore_source_columns(*source, relation);
+        restore_source_columns(*source, item->kind == FromKind::kVirtualTable, relation);
       }
       add_aliased_relation(std::move(relation), node["alias"], scope);
       if (apply_locking_clauses(*item, scope) && scope.relations.back().is_view) {

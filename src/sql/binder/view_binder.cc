@@ -142,12 +142,16 @@ types::Type bind_type_name(const Node& type_name, BindState& state) {
   return type;
 }
 
-void restore_source_columns(const catalog::ViewSource& source, ScopeRelation& relation) {
+void restore_source_columns(const catalog::ViewSource& source, bool is_virtual,
+                            ScopeRelation& relation) {
   std::vector<OutputColumn> columns;
   columns.reserve(source.columns.size());
   for (size_t i = 0; i < source.columns.size(); ++i) {
+    // A table's column can be renamed. A system relation's can have another number in each release.
     const auto column =
-        std::ranges::find(relation.columns, source.columns[i], &OutputColumn::attnum);
+        is_virtual
+            ? std::ranges::find(relation.columns, source.column_names[i], &OutputColumn::name)
+            : std::ranges::find(relation.columns, source.columns[i], &OutputColumn::attnum);
     // A dropped column is unused, but still counts in a list of column aliases.
     columns.push_back(column != relation.columns.end() ? *column
                                                        : OutputColumn{make_constant(types::kText)});

@@ -16,7 +16,8 @@ const catalog::ViewSource* find_view_source(const Node& node, const BindState& s
 types::Type bind_type_name(const Node& type_name, BindState& state);
 
 // Gives `relation` the columns and column names that `source` recorded.
-void restore_source_columns(const catalog::ViewSource& source, ScopeRelation& relation);
+void restore_source_columns(const catalog::ViewSource& source, bool is_virtual,
+                            ScopeRelation& relation);
 
 // Records what `node` resolved to, if it belongs to a view that is being defined.
 void record_view_source(const Node& node, Oid relation_oid, const ScopeRelation& relation,

@@ -94,6 +94,9 @@ void define_view(Table& view, const Node& statement, Context& context) {
       if (catalog->find_table(source.relation_oid) != nullptr) {
         context.get_authorizer().check_relation_access(source.relation_oid, privilege::kNone);
         context.lock_relation(source.relation_oid, LockMode::kAccessShare);
+      } else if (!source.columns.empty()) {
+        // Release 0.3.0 would look up the columns by this release's numbers.
+        context.require_cluster_version_4("a view of a system relation");
       }
       if (catalog != &context.get_catalog()) {
         break;  // The remaining sources may have been dropped.
