@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/crypto.h"
+#include "common/history_epoch.h"
 #include "transaction/apply/applier.h"
 #include "transaction/keys.h"
 #include "transaction/overlay.h"
@@ -52,6 +53,11 @@ void Database::apply_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kTermStart &&
       wal_.get_term_at(record.end_lsn) > get_state_as_applier().get_term()) {
     get_state_as_applier().mark_superseded(record.start_lsn);
+  }
+  if (record.type == wal::RecordType::kTermStart && record.end_lsn > applier_->get_stored_lsn() &&
+      get_history_epoch(wal_.get_term_at(record.end_lsn)) >
+          get_history_epoch(wal_.get_term_at(record.start_lsn))) {
+    applier_->prepare_history_loss();
   }
   applier_->apply_record(record);
   if (injection::reach_point("slow_apply")) {

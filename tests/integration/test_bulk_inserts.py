@@ -15,7 +15,7 @@ import pytest
 
 from harness.server import parse_lsn
 from harness.system import run_command, wait_until
-from tests.integration.node_support import suspend_statistics
+from tests.integration.node_support import flip_bit, suspend_statistics
 from tests.integration.slot_support import (SUCCESS, capture_sql_state, create_slot,
                                             drop_all_slots, hold_injection_point)
 
@@ -406,3 +406,25 @@ def test_load_continues_after_a_table_file_has_found_no_space(start_cluster, res
     node.kill()
     node.start()
     check_nodes(cluster, rows)
+
+
+def test_load_whose_wal_is_dropped_by_force_leaves_no_rows(start_cluster):
+    cluster = start_cluster(1, SETTINGS)
+    [node] = cluster.nodes
+    node.execute(CREATE_ITEMS)
+    with ThreadPoolExecutor(1) as executor:
+        with hold_injection_point(node, "chunked_commit_after_chunk") as wait_for_hits:
+            load = executor.submit(node.execute, INSERT_WIDE_ROWS.format(1, 3 * ROW_COUNT))
+            wait_for_hits()
+            node.execute("CREATE TABLE before_checkpoint ()")
+            node.execute("CHECKPOINT")
+            node.execute("CREATE TABLE after_checkpoint ()")
+        load.result()  # Its table files are durable, but the state that lists their keys is not.
+    node.kill()
+    path = min(node.directory.glob("wal/*.wal"))
+    flip_bit(path, path.read_bytes().index(b"after_checkpoint"))
+    cluster.run_command("force-primary", "--to", node.name, "--accept-data-loss")
+    node.pid = node.get_status()["pid"]
+    check_nodes(cluster, [])
+    node.restart()
+    check_nodes(cluster, [])

@@ -184,6 +184,23 @@ void BlockInserter::abort_open_transactions() {
   }
 }
 
+void BlockInserter::extend_open_transactions(const catalog::Catalog& catalog) {
+  for (auto& [begin_lsn, transaction] : transactions_) {
+    if (transaction.version.is_aborted) {
+      continue;
+    }
+    const auto add_storage = [&targets = transaction.targets](StorageId storage_id) {
+      if (storage_id != 0) {
+        targets[storage_id].range = storage::make_prefix_range(make_storage_prefix(storage_id));
+      }
+    };
+    for (const auto& [oid, table] : catalog.list_tables()) {
+      add_storage(table->storage_id);
+      std::ranges::for_each(table->indexes, add_storage, &catalog::Index::storage_id);
+    }
+  }
+}
+
 bool BlockInserter::has_blocks(Lsn begin_lsn, StorageId storage_id) const {
   const auto transaction = transactions_.find(begin_lsn);
   return transaction != transactions_.end() && transaction->second.targets.contains(storage_id);

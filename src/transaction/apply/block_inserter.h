@@ -46,6 +46,9 @@ class BlockInserter {
   void commit_transaction(Lsn begin_lsn);
   void abort_transaction(Lsn begin_lsn);
   void abort_open_transactions();
+  // Must precede that if the WAL may have lost committed records. The store can then have files of
+  // blocks that replay has not seen, in any storage of `catalog`.
+  void extend_open_transactions(const catalog::Catalog& catalog);
 
   bool has_blocks(Lsn begin_lsn, catalog::StorageId storage_id) const;
   std::vector<HiddenVersion> list_hidden_versions() const;
