@@ -42,8 +42,6 @@ if(NOT CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   target_link_libraries(walshift PRIVATE library::jemalloc)
 endif()
 set_target_properties(walshift PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-# Aligns the code for huge pages (runtime/huge_pages.h).
-target_link_options(walshift PRIVATE LINKER:-z,separate-code,-z,max-page-size=0x200000)
 install(TARGETS walshift)
 
 # Every byte of a table file passes through one loop, which only -O2 vectorizes.

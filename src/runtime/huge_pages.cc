@@ -33,8 +33,7 @@ std::vector<std::pair<uintptr_t, uintptr_t>> list_large_anonymous_mappings() {
     const uintptr_t begin = std::strtoull(line.c_str(), &rest, 16);
     const uintptr_t end = std::strtoull(rest + 1, &rest, 16);
     if (end - begin >= HugePageCollapser::kHugePageSize &&
-        (std::string_view(rest).starts_with(" rw-p 00000000 00:00 0 ") ||
-         std::string_view(rest).starts_with(" r-xp "))) {
+        std::string_view(rest).starts_with(" rw-p 00000000 00:00 0 ")) {
       mappings.emplace_back(begin, end);
     }
   }
