@@ -12,6 +12,7 @@ option(WALSHIFT_INJECTION_POINTS "Compile the injection points that tests use" O
 add_compile_definitions(WALSHIFT_INJECTION_POINTS=$<BOOL:${WALSHIFT_INJECTION_POINTS}>)
 
 include(cmake/libraries.cmake)
+include(cmake/profile.cmake)
 add_subdirectory(src)
 add_subdirectory(bench)
 add_subdirectory(packaging)

@@ -1,4 +1,4 @@
-# Profile-guided optimization of the server (journal/build-flags.md).
+# Profile-guided optimization (journal/build-flags.md).
 
 set(WALSHIFT_PROFILE "" CACHE STRING "generate, use or nothing")
 if(WALSHIFT_PROFILE)

@@ -1,5 +1,3 @@
-include(${PROJECT_SOURCE_DIR}/cmake/profile.cmake)
-
 # Defines the library for src/NAME. A module may use only the modules that it links, directly or
 # not, and they must be defined before it (tests/test_module_dependencies.py).
 function(add_module name)
