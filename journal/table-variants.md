@@ -10,3 +10,5 @@
 | `bit` | Its text | Packing: applications use it for casts of hashes and a few flags |
 | `xmax` | A variable that exists only if `RETURNING` names it | |
 | Domains | A column has the base type, and hidden copies of the checks and the default, so rewrites, reservations and partitions need no case for them. `ALTER DOMAIN` is refused. | A type OID of its own, which every cast, operator and codec would have to resolve |
+| Domains in a table's row type | PL/pgSQL, function results and `json_populate_record` check each row that they build; at first they did not. Casts to the row type and `%TYPE` are refused. | Refusing `%ROWTYPE`, which most functions on such a table use |
+| Dumps of `UNLOGGED` tables | `relpersistence` is `p` on a standby and for pgcopydb, where the tools skip the rows of `u` | Always `p`: a dump of the primary would lose the keyword, and its restored table would join publications |

@@ -9,5 +9,7 @@ the decoder. A session without temporary tables pays a null test per statement a
 Rejected: ordinary tables that are dropped at the session's end. They would cost a quorum commit and a catalog version
 per `CREATE`, which invalidates every session's plans, and would need a cleanup after each failover.
 
-The rows do not spill to disk yet. No other session can see a dependency of a temporary table, so `extend_catalog`
-drops one whose stored values a type change has made invalid.
+The rows do not spill to disk yet. No other session's catalog has a temporary table, so a registry lists the enums and
+domains that each session uses, and DDL on such a type is refused. After `CASCADE`, `extend_catalog` drops the table and
+reports it. At first it did so silently, also for a renamed label. Rejected: rewriting the rows in `extend_catalog`,
+which can run in the middle of a statement whose plan has the old label.

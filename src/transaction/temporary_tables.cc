@@ -1,5 +1,7 @@
 #include "transaction/temporary_tables.h"
 
+#include <fmt/ranges.h>
+
 #include "runtime/task.h"
 #include "transaction/keys.h"
 
@@ -12,21 +14,33 @@ using catalog::kTemporarySchemaOid;
 // Approximates a map node, a version and their allocations.
 constexpr size_t kVersionSize = 176;
 
-bool has_valid_type(const catalog::Column& column, const Catalog& old_catalog,
-                    const Catalog& new_catalog) {
-  if (column.domain_oid != kInvalidOid) {
-    return new_catalog.find_domain(column.domain_oid) != nullptr;
+// The types that each session's temporary tables use. No catalog of another session shows them.
+struct TypeRegistry {
+  Mutex mutex;
+  std::map<const TemporaryTables*, std::set<Oid>> type_oids GUARDED_BY(mutex);
+};
+
+TypeRegistry& get_type_registry() {
+  static auto* const registry = new TypeRegistry;
+  return *registry;
+}
+
+// Returns the enum or domain of `column`, or kInvalidOid.
+Oid get_user_type(const catalog::Column& column) {
+  const Oid oid = column.domain_oid != kInvalidOid ? column.domain_oid
+                                                   : types::get_scalar_type(column.type.oid);
+  return !column.is_dropped && types::is_user_type(oid) ? oid : kInvalidOid;
+}
+
+// Returns true if `oids` has grown.
+bool add_user_types(const catalog::Table& table, std::set<Oid>& oids) {
+  const size_t old_size = oids.size();
+  for (const catalog::Column& column : table.columns) {
+    if (const Oid oid = get_user_type(column)) {
+      oids.insert(oid);
+    }
   }
-  const catalog::Enum* old_type = old_catalog.find_enum(types::get_scalar_type(column.type.oid));
-  if (old_type == nullptr) {
-    return true;
-  }
-  const catalog::Enum* new_type = new_catalog.find_enum(old_type->oid);
-  return new_type != nullptr &&
-         std::ranges::all_of(old_type->labels, [&](const catalog::EnumLabel& label) {
-           const catalog::EnumLabel* new_label = new_type->find_label(label.name);
-           return new_label != nullptr && new_label->oid == label.oid;
-         });
+  return oids.size() > old_size;
 }
 
 }  // namespace
@@ -79,6 +93,28 @@ class TemporaryTables::Iterator final : public storage::Iterator {
   std::string value_;
 };
 
+TemporaryTables::~TemporaryTables() {
+  TypeRegistry& registry = get_type_registry();
+  const LockGuard lock(registry.mutex);
+  registry.type_oids.erase(this);
+}
+
+void TemporaryTables::publish_used_types() {
+  TypeRegistry& registry = get_type_registry();
+  const LockGuard lock(registry.mutex);
+  registry.type_oids[this] = type_oids_;
+}
+
+bool TemporaryTables::is_type_used(const Database& database, Oid type_oid,
+                                   const TemporaryTables* own_tables) {
+  TypeRegistry& registry = get_type_registry();
+  const LockGuard lock(registry.mutex);
+  return std::ranges::any_of(registry.type_oids, [&](const auto& entry) {
+    return entry.first != own_tables && &entry.first->database_ == &database &&
+           entry.second.contains(type_oid);
+  });
+}
+
 bool TemporaryTables::is_temporary_change(const catalog::Change& change, const Catalog& catalog) {
   const auto is_temporary = [](const auto* object) {
     return object != nullptr && object->schema_oid == kTemporarySchemaOid;
@@ -94,24 +130,36 @@ catalog::CatalogPtr TemporaryTables::extend_catalog(const catalog::CatalogPtr& b
   if (base == base_catalog_) {
     return extended_catalog_;
   }
-  if (base->get_version() > checked_version_ && checked_catalog_ != nullptr) {
+  std::vector<std::string> losses;
+  if (base->get_version() > checked_version_) {
     std::set<Oid> invalid_oids;
     for (const catalog::Change& change : definitions_) {
       const auto* table = std::get_if<catalog::TablePtr>(&change.object);
-      if (table != nullptr && !std::ranges::all_of((*table)->columns, [&](const auto& column) {
-            return column.is_dropped || has_valid_type(column, *checked_catalog_, *base);
-          })) {
-        invalid_oids.insert(change.oid);
+      if (table == nullptr) {
+        continue;
+      }
+      for (const catalog::Column& column : (*table)->columns) {
+        if (const Oid oid = get_user_type(column);
+            oid != kInvalidOid && base->find_type_schema(oid) == kInvalidOid) {
+          invalid_oids.insert(change.oid);
+          losses.push_back(fmt::format(
+              R"(temporary table "{}" was dropped because another session dropped the type of its column "{}")",
+              (*table)->name, column.name));
+          break;
+        }
       }
     }
     if (!invalid_oids.empty()) {
       copy_definitions(*base->apply_changes(definitions_), invalid_oids);
     }
-    checked_catalog_ = base;
   }
   checked_version_ = std::max(checked_version_, base->get_version());
   extended_catalog_ = base->apply_changes(definitions_);
   base_catalog_ = base;
+  if (!losses.empty()) {
+    // The engine would discard an error of class 42, and prepare the statement again.
+    throw Error(sql_state::kObjectNotInPrerequisiteState, "{}", fmt::join(losses, "; "));
+  }
   return extended_catalog_;
 }
 
@@ -120,6 +168,9 @@ void TemporaryTables::register_change(const catalog::Change& change) {
   oids_.insert(change.oid);
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
     register_storage(**table);
+    if (add_user_types(**table, type_oids_)) {
+      publish_used_types();
+    }
   }
 }
 
@@ -263,11 +314,19 @@ void TemporaryTables::erase_unused_state() {
   const std::set<catalog::StorageId> old_storage_ids = std::exchange(storage_ids_, {});
   std::set<Oid> counter_ids;
   oids_.clear();
+  std::set<Oid> type_oids;
   for (const catalog::Change& change : definitions_) {
     register_change(change);
+    if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
+      add_user_types(**table, type_oids);
+    }
     if (const auto* sequence = std::get_if<catalog::SequencePtr>(&change.object)) {
       counter_ids.insert((*sequence)->counter_id);
     }
+  }
+  if (type_oids != type_oids_) {
+    type_oids_ = std::move(type_oids);
+    publish_used_types();
   }
   for (const catalog::StorageId storage_id : old_storage_ids) {
     if (!storage_ids_.contains(storage_id)) {
@@ -306,7 +365,7 @@ void TemporaryTables::commit_changes(const catalog::CatalogPtr& catalog) noexcep
       }
     }
     copy_definitions(*catalog, dropped_oids);
-    checked_catalog_ = catalog;
+    checked_version_ = 0;  // `catalog` can predate the drop of a type.
   }
   for (const catalog::Change& change : definitions_) {
     const auto* table = std::get_if<catalog::TablePtr>(&change.object);

@@ -12,17 +12,28 @@
 
 namespace walshift::transaction {
 
+class Database;
+
 enum class CommitAction { kPreserveRows, kDeleteRows, kDrop };
 
 // The definitions, rows and sequence values of one session's temporary tables, in work memory.
 // Nothing of them reaches the WAL or the store. The methods that read rows are thread-safe.
 class TemporaryTables {
  public:
+  explicit TemporaryTables(const Database& database) : database_(database) {}
+  TemporaryTables(const TemporaryTables&) = delete;
+  ~TemporaryTables();
+
+  // True if a column of another instance than `own_tables`, which can be null, has the enum or
+  // domain `type_oid`. Thread-safe. An exclusive lock on the type prevents new uses.
+  static bool is_type_used(const Database& database, Oid type_oid,
+                           const TemporaryTables* own_tables);
+
   // True if `change` creates, replaces or drops a temporary object of `catalog`.
   static bool is_temporary_change(const catalog::Change& change, const catalog::Catalog& catalog);
 
   // Returns `base` with the committed temporary objects. Drops each table whose enum or domain
-  // another session has dropped, or whose enum has lost a label.
+  // another session has dropped, and then throws 55000 once.
   catalog::CatalogPtr extend_catalog(const catalog::CatalogPtr& base);
   bool is_empty() const { return definitions_.empty(); }
   // Returns the OIDs that can belong to temporary objects, including uncommitted ones.
@@ -68,14 +79,16 @@ class TemporaryTables {
   void erase_rows(catalog::StorageId storage_id);
   void copy_definitions(const catalog::Catalog& catalog, const std::set<Oid>& dropped_table_oids);
   void erase_unused_state();
+  void publish_used_types();
 
+  const Database& database_;
+  std::set<Oid> type_oids_;  // Of the columns of registered tables.
   std::vector<catalog::Change> definitions_;
   std::set<Oid> oids_;
   std::map<Oid, CommitAction> actions_;
   catalog::CatalogPtr base_catalog_;
   catalog::CatalogPtr extended_catalog_;
-  catalog::CatalogPtr checked_catalog_;  // Has the types that `definitions_` and the rows use.
-  uint64_t checked_version_ = 0;         // Of the newest base.
+  uint64_t checked_version_ = 0;  // Of the newest base.
   bool has_registered_change_ = false;
 
   std::set<catalog::StorageId> storage_ids_;

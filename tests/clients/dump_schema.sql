@@ -81,6 +81,7 @@ COMMENT ON TRIGGER "Mark" ON a_parcel IS 'not again in a restore';
 INSERT INTO a_parcel DEFAULT VALUES;
 
 CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY);
+INSERT INTO scratch DEFAULT VALUES;
 CREATE TABLE leases (id serial, address inet DEFAULT '10.0.0.1/8', network cidr,
   mask bit(3) DEFAULT B'101', flags varbit, EXCLUDE (address WITH =) WHERE (id > 0));
 CREATE INDEX ON leases USING hash (network);

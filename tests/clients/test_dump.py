@@ -123,6 +123,8 @@ def test_dump_restores_into_postgresql(source, target, postgres, run_tool, get_d
     else:
         run_tool("pg_restore", "--exit-on-error", "--jobs=4", "--dbname", target.dsn, path)
     assert read_rows(target) == read_rows(node)
+    if uses_standby:  # It shows the table as logged, so that pg_dump includes the rows.
+        target.execute("ALTER TABLE scratch SET UNLOGGED")
     assert dump_definitions(run_tool, target) == expected_definitions
     assert read_sequences(target) == read_sequences(node)
     assert uses_standby or read_sequences(target) == read_sequences(postgres)

@@ -46,6 +46,8 @@ def test_memory_is_limited_and_returned(start_cluster):
     "ALTER TABLE other ATTACH PARTITION scratch FOR VALUES WITH (MODULUS 1, REMAINDER 0)",
     "CREATE TABLE other (LIKE scratch INCLUDING ALL)",
     "CREATE TABLE other (id int DEFAULT nextval('scratch_id_seq'))",
+    "CREATE FUNCTION other(n bigint DEFAULT nextval('scratch_id_seq')) RETURNS bigint"
+    " LANGUAGE sql AS 'SELECT n'",
     "CREATE TYPE pg_temp.other AS ENUM ()",
     "CREATE PUBLICATION other FOR TABLES IN SCHEMA pg_temp",
 ])
@@ -54,15 +56,43 @@ def test_unsupported_definition_is_refused(connection, statement):
     assert capture_sql_state(connection, statement) == "0A000"
 
 
-def test_table_is_dropped_when_another_session_renames_a_label(node):
-    node.execute("CREATE TYPE color AS ENUM ('red')")
+def test_parameter_default_ignores_a_temporary_sequence_of_its_name(node):
+    node.execute("CREATE SEQUENCE scratch_id_seq START 100")
+    node.execute("CREATE FUNCTION get_number(n bigint DEFAULT nextval('scratch_id_seq'))"
+                 " RETURNS bigint LANGUAGE sql AS 'SELECT n'")
     with node.connect() as session:
-        session.execute("CREATE TEMP TABLE scratch AS SELECT 'red'::color AS value")
+        session.execute(CREATE_TABLE)
+        assert session.execute("SELECT get_number()").fetchone() == (100,)
+
+
+def test_other_session_cannot_rename_a_label_while_it_is_used(node):
+    node.execute("CREATE TYPE color AS ENUM ('red')")
+    rename = "ALTER TYPE color RENAME VALUE 'pink' TO 'red'"
+    with node.connect() as session, node.connect() as other:
+        session.execute(CREATE_TABLE)
+        session.execute("CREATE TEMP TABLE colors AS SELECT 'red'::color AS value")
         session.execute("ALTER TYPE color RENAME VALUE 'red' TO 'pink'")
-        node.execute("ALTER TYPE color ADD VALUE 'blue'")
-        assert session.execute("TABLE scratch").fetchall() == [("pink",)]
-        node.execute("ALTER TYPE color RENAME VALUE 'pink' TO 'red'")
-        assert capture_sql_state(session, "TABLE scratch") == "42P01"
+        other.execute("ALTER TYPE color ADD VALUE 'blue'")
+        assert capture_sql_state(other, rename) == "0A000"
+        assert session.execute("TABLE colors").fetchall() == [("pink",)]
+        session.execute("DROP TABLE colors")
+        other.execute(rename)
+
+
+@pytest.mark.parametrize("kind, definition", [("TYPE", "ENUM ('red')"), ("DOMAIN", "text")])
+def test_drop_of_a_used_type_needs_cascade_and_is_reported(node, kind, definition):
+    with node.connect() as session, node.connect() as other:
+        for first_statement in "TABLE colors", "BEGIN; INSERT INTO colors VALUES ('red')":
+            other.execute(f"CREATE {kind} color AS {definition}")
+            session.execute("CREATE TEMP TABLE colors (c color); INSERT INTO colors VALUES ('red')")
+            assert capture_sql_state(other, f"DROP {kind} color") == "2BP01"
+            assert session.execute("TABLE colors").fetchall() == [("red",)]
+            other.execute(f"DROP {kind} color CASCADE")
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState,
+                               match='"colors" was dropped because another session .* "c"'):
+                session.execute(first_statement)
+            session.execute("ROLLBACK")
+            assert capture_sql_state(session, "TABLE colors") == "42P01"
 
 
 def test_index_is_shown_after_another_session_drops_its_extension(node):

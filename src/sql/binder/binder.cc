@@ -195,7 +195,8 @@ types::Type resolve_column_type(std::span<const std::string> names,
     throw Error(sql_state::kUndefinedColumn, R"(column "{}" of relation "{}" does not exist)",
                 names.back(), row_type.name);
   }
-  return column->type;
+  const catalog::Domain* domain = environment.catalog.find_domain(column->domain_oid);
+  return domain != nullptr ? get_alias_type(*domain, /*is_array=*/false) : column->type;
 }
 
 const catalog::Column& require_column(const catalog::Table& table, std::string_view name) {

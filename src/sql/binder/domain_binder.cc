@@ -12,16 +12,19 @@ types::Value require_constraint(const FunctionCall& call) {
   if (call[1].is_null() || call[1].get_bool()) {
     return call[0];
   }
-  if (call[3].get_text().empty()) {
-    throw Error(sql_state::kNotNullViolation, "domain {} does not allow null values",
-                call[2].get_text());
-  }
-  throw Error(sql_state::kCheckViolation, "value for domain {} violates check constraint \"{}\"",
-              call[2].get_text(), call[3].get_text())
-      .with_field(ErrorField::kConstraint, std::string(call[3].get_text()));
+  throw make_domain_violation(call[2].get_text(), call[3].get_text());
 }
 
 }  // namespace
+
+Error make_domain_violation(std::string_view domain_name, std::string_view check_name) {
+  if (check_name.empty()) {
+    return {sql_state::kNotNullViolation, "domain {} does not allow null values", domain_name};
+  }
+  return Error(sql_state::kCheckViolation, "value for domain {} violates check constraint \"{}\"",
+               domain_name, check_name)
+      .with_field(ErrorField::kConstraint, std::string(check_name));
+}
 
 const catalog::Domain* find_named_domain(const Node& type_name,
                                          const BindEnvironment& environment) {

@@ -12,6 +12,9 @@ const catalog::Domain* find_named_domain(const Node& type_name, const BindEnviro
 // has constraints.
 types::Type get_alias_type(const catalog::Domain& domain, bool is_array);
 
+// Returns 23514, or 23502 if `check_name` is empty.
+Error make_domain_violation(std::string_view domain_name, std::string_view check_name);
+
 // Converts `value` to the base type, and raises 23502 or 23514 where it violates `domain`.
 Expression make_domain_cast(Expression value, const catalog::Domain& domain, Scope& scope);
 

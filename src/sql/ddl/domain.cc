@@ -4,6 +4,7 @@
 #include "sql/binder/domain_binder.h"
 #include "sql/ddl/enum.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/temporary_table.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/vector_types.h"
 #include "sql/functions/extensions.h"
@@ -151,6 +152,7 @@ void drop_domain(const catalog::Domain& domain, bool is_cascade, Context& contex
     }
     editor.apply_edits({.lock_mode = LockMode::kAccessExclusive, .is_cascade = is_cascade});
   }
+  check_temporary_dependents(domain.oid, domain.name, is_cascade, context);
   context.drop_object(domain.oid);
 }
 

@@ -6,6 +6,7 @@
 #include "sql/ddl/composite_type.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/temporary_table.h"
 #include "sql/ddl/view.h"
 #include "sql/parser/parser.h"
 #include "types/enum.h"
@@ -245,6 +246,7 @@ void drop_enum(const catalog::Enum& type, bool is_cascade, Context& context) {
       drop_dependent_parts(*table, type, context);
     }
   }
+  check_temporary_dependents(type.oid, type.name, is_cascade, context);
   context.drop_object(type.oid);
 }
 

@@ -5,6 +5,7 @@
 #include "sql/ddl/enum.h"
 #include "sql/ddl/partition_commands.h"
 #include "sql/ddl/table_editor.h"
+#include "sql/ddl/temporary_table.h"
 #include "sql/parser/parser.h"
 #include "transaction/bulk/table_loader.h"
 #include "types/identifier.h"
@@ -137,6 +138,11 @@ void rename_enum_label(catalog::Enum type, const std::string& old_label,
   }
   if (type.find_label(new_label) != nullptr) {
     throw Error(sql_state::kDuplicateObject, "enum label \"{}\" already exists", new_label);
+  }
+  if (is_type_used_by_other_session(type.oid, context)) {
+    throw_unsupported(
+        fmt::format("renaming a label of type {}, which a temporary table of another session uses,",
+                    type.name));
   }
   label->name = new_label;
   const LabelChange change{type, old_label, new_label};

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "sql/binder/deparse.h"
 #include "sql/ddl/routine_dependencies.h"
+#include "sql/ddl/statements.h"
 #include "sql/functions/compiled_routine.h"
 #include "sql/functions/registry.h"
 #include "sql/functions/routine_runner.h"
@@ -73,7 +73,7 @@ RoutineParameter read_parameter(const Node& node, Context& context) {
         bind_default_expression(value, {.name = parameter.name, .type = parameter.type_oid},
                                 environment),
         context.get_session());
-    parameter.default_expression = deparse_definition(value, {}, environment);
+    parameter.default_expression = format_default(value, context);
   }
   return parameter;
 }

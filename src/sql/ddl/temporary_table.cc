@@ -42,7 +42,7 @@ void check_temporary_table(const Table& table, const Catalog& catalog) {
 // A stored expression has qualified names. A string constant with this text is refused too.
 void check_permanent_expression(std::string_view expression) {
   if (expression.find(fmt::format("{}.", kTemporarySchemaName)) != std::string_view::npos) {
-    throw_unsupported("a reference to the schema pg_temp in a permanent table");
+    throw_unsupported("a reference to the schema pg_temp in a permanent object");
   }
 }
 
@@ -138,9 +138,27 @@ void check_temporary_objects(const catalog::Change& change, const Catalog& catal
     throw Error(sql_state::kFeatureNotSupported,
                 "cannot move objects into or out of temporary schemas");
   }
+  if (const auto* routine = std::get_if<catalog::RoutinePtr>(&change.object)) {
+    for (const catalog::RoutineParameter& parameter : (*routine)->parameters) {
+      check_permanent_expression(parameter.default_expression);
+    }
+  }
   if (const auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
     (*table)->is_temporary() ? check_temporary_table(**table, catalog)
                              : check_permanent_table(**table, catalog);
+  }
+}
+
+bool is_type_used_by_other_session(Oid type_oid, Context& context) {
+  transaction::Transaction& transaction = context.get_transaction();
+  return transaction::TemporaryTables::is_type_used(
+      transaction.get_database(), type_oid, transaction.get_context().find_temporary_tables());
+}
+
+void check_temporary_dependents(Oid type_oid, const std::string& name, bool is_cascade,
+                                Context& context) {
+  if (is_type_used_by_other_session(type_oid, context)) {
+    context.require_cascade(is_cascade, "type " + name, "a temporary table of another session");
   }
 }
 

@@ -17,6 +17,13 @@ void set_commit_action(const catalog::Table& table, const Node& on_commit, Conte
 // one.
 void check_temporary_objects(const catalog::Change& change, const catalog::Catalog& catalog);
 
+// True if a temporary table of another session has a column of the locked enum or domain.
+bool is_type_used_by_other_session(Oid type_oid, Context& context);
+
+// Throws 2BP01 in that case, unless `is_cascade`.
+void check_temporary_dependents(Oid type_oid, const std::string& name, bool is_cascade,
+                                Context& context);
+
 // For DISCARD TEMP.
 void drop_temporary_tables(SessionContext& session);
 

@@ -1,7 +1,9 @@
 // The functions that convert JSON objects to records.
 #include "runtime/task.h"
 #include "sql/functions/builtins.h"
+#include "sql/functions/domain_fields.h"
 #include "sql/session_context.h"
+#include "transaction/transaction.h"
 #include "types/input_memory.h"
 #include "types/json.h"
 #include "types/record.h"
@@ -16,9 +18,9 @@ class RecordBuilder {
  public:
   // `base` is a record or NULL, and supplies the fields that an object lacks.
   RecordBuilder(const Value& base, Oid type, const FunctionCall& call)
-      : options_(call.session.get_format_options()) {
+      : session_(call.session), type_(type), options_(call.session.get_format_options()) {
     if (is_row_type(type)) {
-      fields_ = resolve_row_type(type, options_);
+      fields_ = session_.get_transaction().get_catalog()->resolve_row_type(type);
     } else if (type == kRecord && !base.is_null()) {
       fields_ = describe_record(base.get_record());
     } else {
@@ -54,7 +56,9 @@ class RecordBuilder {
         values[index] = convert_member(members[index], fields_.types[index]);
       }
     }
-    return fields_.make_record(std::move(values));
+    Value row = fields_.make_record(std::move(values));
+    check_domain_fields(type_, row, session_);
+    return row;
   }
 
  private:
@@ -91,6 +95,8 @@ class RecordBuilder {
     return parse_text(json, type, options_);
   }
 
+  SessionContext& session_;
+  Oid type_;
   const FormatOptions& options_;
   RowFields fields_;
   Row base_values_;

@@ -2,6 +2,7 @@
 
 #include "catalog/catalog.h"
 #include "sql/access/privileges.h"
+#include "sql/functions/domain_fields.h"
 #include "sql/functions/function_oids.h"
 #include "sql/functions/signature.h"
 #include "sql/session_context.h"
@@ -108,7 +109,18 @@ types::Value CatalogNameResolver::resolve_enum_label(Oid type, std::string_view 
 }
 
 types::RowFields CatalogNameResolver::resolve_row_type(Oid type) const {
-  return session_.get_transaction().get_catalog()->resolve_row_type(type);
+  const catalog::Catalog& catalog = *session_.get_transaction().get_catalog();
+  // Casts and input functions cannot evaluate constraints.
+  if (const std::optional<catalog::RowType> row_type = catalog.find_row_type(type)) {
+    for (const catalog::Column& column : row_type->columns) {
+      if (const catalog::Domain* domain = find_constrained_domain(column, catalog)) {
+        throw_unsupported(
+            fmt::format("a conversion to row type {}, whose domain {} has constraints,",
+                        row_type->name, domain->name));
+      }
+    }
+  }
+  return catalog.resolve_row_type(type);
 }
 
 std::optional<std::string> CatalogNameResolver::find_object_name(Oid alias_type, Oid oid) const {

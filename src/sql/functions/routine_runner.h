@@ -34,6 +34,9 @@ class RoutineRunner {
   // function returns NULL.
   virtual types::Row call_trigger(const TriggerCall& call) = 0;
 
+  // Throws 23502 or 23514 if `value` violates `domain`.
+  virtual void check_domain_value(const catalog::Domain& domain, const types::Value& value) = 0;
+
   // Runs the PL/pgSQL of a DO statement.
   virtual void run_block(std::string body) = 0;
 

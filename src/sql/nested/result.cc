@@ -2,6 +2,7 @@
 
 #include "runtime/task.h"
 #include "sql/executor/subquery.h"
+#include "transaction/transaction.h"
 #include "types/record.h"
 
 namespace walshift::sql {
@@ -37,7 +38,7 @@ const types::RowFields* RoutineResult::find_fields() {
   if (!fields_ && compiled_.has_output_record()) {
     fields_ = compiled_.describe_output_record(call_.argument_types);
   } else if (!fields_ && types::is_row_type(get_type().oid)) {
-    fields_ = types::resolve_row_type(get_type().oid, call_.session.get_format_options());
+    fields_ = call_.session.get_transaction().get_catalog()->resolve_row_type(get_type().oid);
   }
   return fields_ ? &*fields_ : nullptr;
 }

@@ -6,6 +6,7 @@
 
 #include "runtime/task.h"
 #include "sql/binder/scope.h"
+#include "sql/functions/domain_fields.h"
 #include "sql/functions/signature.h"
 #include "sql/plpgsql/conditions.h"
 #include "sql/plpgsql/parser.h"
@@ -385,7 +386,11 @@ class Interpreter {
       throw Error(sql_state::kDatatypeMismatch,
                   "returned record type does not match expected record type");
     }
-    result_->add_value(fields != nullptr ? fields->make_record(record.fields) : returned.value);
+    Value row = fields != nullptr ? fields->make_record(record.fields) : returned.value;
+    if (returned.type.oid != result_->get_type().oid) {
+      check_domain_fields(result_->get_type().oid, row, invocation_.get_session());
+    }
+    result_->add_value(std::move(row));
   }
 
   void finish_call(bool has_returned) {
@@ -431,8 +436,9 @@ class Interpreter {
     for (row_count_ = 0; cursor.fetch_row(); ++row_count_) {
       runtime::yield_if_due();
       const std::span<const Value> row = cursor.get_row();
-      result_->add_value(fields != nullptr ? fields->make_record({row.begin(), row.end()})
-                                           : row[0]);
+      Value value = fields != nullptr ? fields->make_record({row.begin(), row.end()}) : row[0];
+      check_domain_fields(type.oid, value, invocation_.get_session());
+      result_->add_value(std::move(value));
     }
     set_found(row_count_ > 0);
     return {};

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "sql/binder/binder.h"
+#include "sql/functions/domain_fields.h"
 #include "sql/functions/registry.h"
 #include "sql/nested/result.h"
 #include "types/input_memory.h"
@@ -67,12 +68,17 @@ Value Variables::convert_value(const TypedValue& value, types::Type type) const 
   const types::FormatOptions& options = invocation_.get_session().get_format_options();
   if (types::is_record_type(source) && types::is_row_type(type.oid)) {
     const types::Record& record = value.value.get_record();
-    const types::RowFields fields = types::resolve_row_type(type.oid, options);
+    const types::RowFields fields = invocation_.get_catalog().resolve_row_type(type.oid);
     types::Row row(fields.types.size());
     for (size_t i = 0; i < std::min(row.size(), record.fields.size()); ++i) {
       row[i] = convert_value({record.fields[i], record.field_types[i]}, fields.types[i]);
     }
-    return fields.make_record(std::move(row));
+    Value result = fields.make_record(std::move(row));
+    // SELECT INTO assigns a row of NULLs if it finds none.
+    if (!std::ranges::all_of(record.fields, &Value::is_null)) {
+      check_domain_fields(type.oid, result, invocation_.get_session());
+    }
+    return result;
   }
   constexpr auto kContext = types::CastContext::kAssignment;
   return types::can_cast(source, type.oid, kContext)
@@ -164,16 +170,18 @@ void Variables::assign_field(const Target& target, const TypedValue& value) {
     throw Error(sql_state::kUndefinedColumn, R"(record "{}" has no field "{}")", name,
                 target.field_name);
   }
-  // Only the catalog has the field's modifier.
-  types::Type field_type = record.field_types[index];
+  // Only the catalog has the field's modifier and domain.
+  catalog::Column field{.type = record.field_types[index]};
   if (const auto row_type = invocation_.get_catalog().find_row_type(variable.type.oid)) {
     const auto column =
         std::ranges::find(row_type->columns, target.field_name, &catalog::Column::name);
-    if (column != row_type->columns.end() && column->type.oid == field_type.oid) {
-      field_type = column->type;
+    if (column != row_type->columns.end() && column->type.oid == field.type.oid) {
+      field.type = column->type;
+      field.domain_oid = column->domain_oid;
     }
   }
-  record.fields[index] = convert_part(target, {record.fields[index], field_type}, value);
+  record.fields[index] = convert_part(target, {record.fields[index], field.type}, value);
+  check_domain_field(field, record.fields[index], invocation_.get_session());
   Value result = Value::from_record(std::move(record));
   check_value_depth(result, variable.type.oid);
   types::check_computed_value(result);

@@ -2,6 +2,7 @@
 
 #include "sql/access/privileges.h"
 #include "sql/plpgsql/interpreter.h"
+#include "sql/routine/domain_checker.h"
 #include "sql/routine/sql_function.h"
 #include "sql/routine/trigger_function.h"
 
@@ -31,6 +32,10 @@ class LanguageRunner final : public RoutineRunner {
 
   types::Row call_trigger(const TriggerCall& call) override { return run_trigger(call, *host_); }
 
+  void check_domain_value(const catalog::Domain& domain, const types::Value& value) override {
+    domain_checker_.check_value(domain, value, host_->get_session());
+  }
+
   void run_block(std::string body) override {
     Invocation::run(*host_, nullptr, [&](Invocation& invocation) {
       plpgsql::run_anonymous_block(std::move(body), invocation);
@@ -58,6 +63,7 @@ class LanguageRunner final : public RoutineRunner {
   }
 
   const std::unique_ptr<RoutineHost> host_;
+  DomainChecker domain_checker_;
 };
 
 }  // namespace

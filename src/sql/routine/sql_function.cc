@@ -1,6 +1,7 @@
 #include "sql/routine/sql_function.h"
 
 #include "runtime/task.h"
+#include "sql/functions/domain_fields.h"
 #include "types/record.h"
 
 namespace walshift::sql {
@@ -16,6 +17,7 @@ class RowConverter {
                const Invocation& invocation)
       : columns_(columns),
         type_(result.get_type()),
+        session_(invocation.get_session()),
         options_(invocation.get_session().get_format_options()) {
     const catalog::Catalog& catalog = invocation.get_catalog();
     const auto require = [&](bool condition, std::string_view detail) {
@@ -56,7 +58,9 @@ class RowConverter {
     for (const types::Type& type : fields_->types) {
       values.push_back(convert_column(row, values.size(), type));
     }
-    return fields_->make_record(std::move(values));
+    types::Value record = fields_->make_record(std::move(values));
+    check_domain_fields(type_.oid, record, session_);
+    return record;
   }
 
  private:
@@ -67,6 +71,7 @@ class RowConverter {
 
   const std::vector<ResultColumn>* columns_;
   const types::Type type_;
+  SessionContext& session_;
   const types::FormatOptions& options_;
   std::optional<types::RowFields> fields_;
   bool is_whole_value_ = false;

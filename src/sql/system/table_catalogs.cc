@@ -53,6 +53,18 @@ void assign_constraint_inheritance(Oid inherited_oid, bool has_parent_id, RowBui
   }
 }
 
+// pg_dump skips the rows of 'u' tables on a standby, and pgcopydb on every node. These tables are
+// logged and replicated, so both must see them as permanent.
+char get_persistence(const catalog::Table& table, const SessionContext& session) {
+  if (table.is_temporary()) {
+    return 't';
+  }
+  return table.is_unlogged && session.find_setting("in_hot_standby") != "on" &&
+                 !session.find_setting("application_name").value_or("").starts_with("pgcopydb")
+             ? 'u'
+             : 'p';
+}
+
 void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
   const auto add_class = [&](const auto& relation, Oid schema_oid, char kind, size_t column_count) {
     rows.add_row({{"oid", relation.oid},
@@ -73,7 +85,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
       continue;
     }
     const auto indexes = table->list_indexes();
-    const char persistence = table->is_temporary() ? 't' : table->is_unlogged ? 'u' : 'p';
+    const char persistence = get_persistence(*table, rows.get_session());
     rows.update_last_row({{"relam", kHeapMethodOid},
                           {"relfilenode", table->storage_id},
                           {"relhasindex", !indexes.empty()},
@@ -106,7 +118,7 @@ void add_class_rows(const Catalog& catalog, RowBuilder& rows) {
     add_class(*sequence, sequence->schema_oid, 'S', 0);
     if (const catalog::Table* owner = catalog.find_table(sequence->owner_table_oid);
         owner != nullptr && owner->is_unlogged) {
-      rows.update_last_row({{"relpersistence", owner->is_temporary() ? 't' : 'u'}});
+      rows.update_last_row({{"relpersistence", get_persistence(*owner, rows.get_session())}});
     }
   }
 }

@@ -31,7 +31,7 @@ void SchemaWriter::change_catalog(std::span<const catalog::Change> changes) {
     context_.get_write_state();  // Without it, rollback_to_savepoint keeps catalog changes.
     std::shared_ptr<TemporaryTables>& tables = context_.get_options().temporary_tables;
     if (tables == nullptr) {
-      tables = std::make_shared<TemporaryTables>();
+      tables = std::make_shared<TemporaryTables>(context_.get_database());
     }
     tables->register_change(changes[0]);
     return visibility_.add_catalog_changes(changes);
