@@ -124,6 +124,22 @@ void restart_node(const Nodes& cluster, const NodeLayout& node,
       node.get_qualified_name() + " to catch up");
 }
 
+// A restarted node would refuse such a primary as its peer, and never catch up.
+void check_primary_release(const Nodes& cluster) {
+  const Json status = fetch_status(cluster);
+  for (const NodeLayout& node : cluster) {
+    const Json& entry = get_node_entry(status, node);
+    // Release 0.1.0 reports no version.
+    if (cluster.size() > 1 && entry["role"] == "primary" &&
+        entry.value("supported_version", kFormatVersion1) < kOldestPeerVersion) {
+      throw Error(sql_state::kObjectNotInPrerequisiteState,
+                  "{} runs a release that is too old for a rolling upgrade",
+                  node.get_qualified_name())
+          .with_hint("Upgrade to release 0.3.0 first, or stop all nodes and start them again.");
+    }
+  }
+}
+
 struct Members {
   std::vector<MemberConfiguration> entries;
   std::optional<MemberConfiguration> learner;  // A new member that has not caught up.
@@ -517,6 +533,7 @@ void restart_cluster(const Path& data_directory, std::string_view node_name,
   std::ranges::partition(nodes, std::not_fn(is_primary));
   for (const NodeLayout& node : nodes) {
     const Nodes cluster = select_cluster_members(all_nodes, {node});
+    check_primary_release(cluster);
     const SqlConnection lock_holder = reserve_standby(
         cluster, node, [&](SqlConnection& primary) { check_redundancy(cluster, node, primary); });
     std::optional<DirectoryLock> lock(std::in_place, data_directory);
