@@ -36,10 +36,9 @@ CONDITIONS = ["label IS NOT NULL", "load_id BETWEEN (SELECT 0) AND (SELECT 9e18:
 CONFLICT_ERRORS = (psycopg2.errors.UniqueViolation, psycopg2.errors.DeadlockDetected)
 
 
-def insert_cargo(session, load):
+def insert_cargo(session, load, ids):
     # Only an insert into the partition itself uses sorted blocks.
     table = random.choice([f"cargo_{load.lane}"] * 5 + ["cargo"])
-    ids = list(range(load.first_id, load.first_id + load.row_count))
     if random.random() < 0.5:
         session.execute(f"INSERT INTO {table} SELECT %s, id, id * 7919 %% 1000003, %s, "
                         "repeat('x', %s) FROM generate_series(%s, %s) id",
@@ -64,9 +63,14 @@ def write_load(workload, session, is_empty):
         session.execute("BEGIN")
         session.execute("INSERT INTO loads VALUES (%s, %s, %s, %s); NOTIFY loads, %s",
                         load.id, load.lane, load.first_id, load.row_count, str(load.id))
+        ids = list(range(load.first_id, load.first_id + load.row_count))
+        # The blocks of a statement enter the store as soon as lower keys follow them.
+        statement_size = random.choice([MAX_ROW_COUNT, 3000])
         try:
-            if not is_empty:
-                insert_cargo(session, load)
+            for index in reversed(range(0, len(ids), statement_size)):
+                insert_cargo(session, load, ids[index:index + statement_size])
+            if ids and statement_size < MAX_ROW_COUNT:
+                session.execute("SET LOCAL application_name = 'cancelable'")
         except CONFLICT_ERRORS:
             load.outcome = ERROR
             session.execute("ROLLBACK")
@@ -74,14 +78,25 @@ def write_load(workload, session, is_empty):
             session.end_transaction(load)
 
 
+def cancel_commits(workload, session):
+    """Kills alone seldom abort a load whose rows are already in the store."""
+    time.sleep(random.uniform(0, 1) * workload.slowdown)
+    if session.is_on_primary():
+        session.execute("SELECT pg_cancel_backend(pid) FROM pg_stat_activity "
+                        "WHERE application_name = 'cancelable' AND query = 'COMMIT'")
+
+
 def delete_or_move_load(workload, session):
-    time.sleep(random.uniform(0, 3) * workload.slowdown)
+    time.sleep(random.uniform(0, 6) * workload.slowdown)
     if not session.is_on_primary():
         return
+    load_ids = session.execute("SELECT id FROM loads WHERE row_count > 0")
     session.execute("BEGIN")
     for load_id, lane in session.execute(
-            "SELECT id, lane FROM loads WHERE row_count > 0 LIMIT 1 FOR UPDATE"):
-        if random.random() < 0.85:
+            "SELECT id, lane FROM loads WHERE id = %s AND row_count > 0 FOR UPDATE",
+            *random.choice(load_ids or [[0]])):
+        # The readers need a load that stays.
+        if len(load_ids) > 1 and random.random() < 0.8:
             session.execute("DELETE FROM cargo WHERE load_id = %s; "
                             "UPDATE loads SET row_count = 0 WHERE id = %s", load_id, load_id)
         else:
@@ -124,8 +139,8 @@ def receive_notifications(workload, session):
             session.connection.notifies.clear()
 
 
-CLIENTS = [(write_load, False), (write_load, True), (delete_or_move_load,), (read_after_pause,),
-           (receive_notifications,)]
+CLIENTS = [(write_load, False), (write_load, True), (cancel_commits,), (delete_or_move_load,),
+           (read_after_pause,), (receive_notifications,)]
 
 
 def check_bulk_loads(history):

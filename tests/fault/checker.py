@@ -8,8 +8,8 @@ import math
 from harness.server import format_lsn
 from tests.fault.bulk_loads import check_bulk_loads
 from tests.fault.datasets.checker import check_datasets
-from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, Creation, DatasetChange, Drop,
-                                 Fault, FinalState, IndexBuild, LeadershipChange, LevelCheck,
+from tests.fault.history import (ACCOUNT_COUNT, ERROR, SUCCESS, BulkLoad, Creation, DatasetChange,
+                                 Drop, Fault, FinalState, IndexBuild, LeadershipChange, LevelCheck,
                                  Listing, RacingInsert, Read, ReplicaStream, ReplicatedWrite,
                                  Stream, Transfer, Violation, ZoneConfinement)
 from tests.fault.inventory.checker import check_inventory
@@ -300,7 +300,7 @@ class Checker:
             case "42704" | "55006":  # See also check_stream_errors and check_polls.
                 return kind in (Stream, ReplicaStream, Drop)
             case "57014":
-                return kind is Creation and operation.has_timeout
+                return kind is BulkLoad or kind is Creation and operation.has_timeout
             case "40001" if "concurrent update" in message:
                 return kind is Transfer and operation.is_repeatable_read
             case "40001" if "concurrent schema change" in message:
