@@ -36,12 +36,14 @@ def seed_node(node, backup, *arguments, check=True):
 
 
 def test_incremental_backup_copies_only_new_files(node, tmp_path):
-    # RocksDB compacts a file again if a snapshot, such as that of an analysis, spanned its flush.
     suspend_statistics(node)
-    insert_items(node, 50_000)
-    full = create_backup(node, tmp_path / "full")
-    insert_items(node, 100)
-    incremental = create_backup(node, tmp_path / "incremental", "--previous-backup", full)
+    with node.connect() as connection:
+        # RocksDB rewrites a bottommost file once no snapshot is older than it.
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM pg_class")
+        insert_items(node, 50_000)
+        full = create_backup(node, tmp_path / "full")
+        insert_items(node, 100)
+        incremental = create_backup(node, tmp_path / "incremental", "--previous-backup", full)
     old_files, new_files = list_table_files(full), list_table_files(incremental)
     assert old_files.items() < new_files.items()
     copied_size = sum(path.stat().st_size for path in incremental.rglob("*")
