@@ -238,6 +238,13 @@ void TlsContext::load_authorities(const std::string& path) NO_THREAD_SAFETY_ANAL
   ERR_clear_error();
   check_file_loaded(SSL_CTX_load_verify_file(context_.get(), path.c_str()), "certificate authority",
                     path);
+  // Otherwise the first handshake would parse the extensions, and publish them to concurrent
+  // handshakes through an atomic flag of OpenSSL that ThreadSanitizer does not see.
+  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(context_.get()));
+  for (int index = 0; index < sk_X509_num(authorities); ++index) {
+    X509_get_extension_flags(sk_X509_value(authorities, index));
+  }
+  sk_X509_pop_free(authorities, X509_free);
 }
 
 TlsContext& TlsContext::operator=(const TlsContext& other) {
