@@ -639,3 +639,16 @@ The whole day at 45,000/s on 41e0678 had no violation in 6,479,158 commits. The 
 The switchover's maximum fell from 1,495 to 262 ms. The old primary held new transactions for 53 ms, its successor accepted writes
 about 15 ms later, and all 2,400 sessions had resumed after another 100 ms. The import and the reports took the rate below 45,000/s, and
 their backlog lasted through the index build.
+
+## Drills after the speed work
+
+Do switchovers at 20,000/s now stay under 200 ms? Three of four had missed it, with 118-880 ms, and controls had taken 84-171 ms
+(1-13% steal); another set had 43-202, 109-194 and 398-486 ms (1-3%). This is c4dfa25 on new VMs, with a round trip of 1.97 ms, syncs of
+0.11 ms, and 800 sessions of the reserved mix through gateways. The drill does not record steal. The checker found no violation in 2,912,548
+commits, 130 mode switches and 1,431,653 streamed transactions, and no session was disconnected.
+
+| Drill | p50, ms | p99.9, ms | Maximum, ms | 40001 |
+|---|---|---|---|---|
+| Control | 5.4, 6.4, 4.9, 6.2 | 27, 32, 30, 37 | 34, 41, 47, 54 | 0 |
+| Switchover | 5.3, 5.5, 5.7, 5.9 | 66, 73, 61, 71 | 91, 99, 83, 97 | 0 |
+| SIGKILL | 7.8, 5.5, 6.5, 5.3 | 345, 345, 269, 325 | 401, 401, 342, 380 | 51-77 |
