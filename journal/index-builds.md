@@ -90,14 +90,21 @@ The first version rebuilt an expression index, and validated a check, only if th
 wrong: `ALTER COLUMN ... TYPE text` also sets the collation, on which `upper`, `lower`, `ILIKE` and regular expressions
 depend. The index kept its old keys, so lookups missed rows and duplicates passed. A new collation now counts too.
 
-## Not built
-
-`COPY` into new storage must stay decodable, and a slot can appear until its commit begins. So its rows have to be in
-the transaction's chunks. Replay could pass ascending runs of those to the `FileIngester` without a new format.
-
 ## Ingestion after a full disk
 
 A random fault history aborted a node in `IngestExternalFile` (`number > 0`), one second after a flush had failed with
 `ENOSPC`. It recurred several times in 15 repetitions of that fault beside index builds. RocksDB 7.8 apparently still counts as stopped
 after its recovery, with no error to return, and so reserves no file number. A store that has had a background error therefore
 writes a load's entries through the memtable until it is reopened.
+
+## Beside writers
+
+The merge of the log waited for a commit every 512 entries. It now runs in up to 16 transactions. They skip locked rows,
+because deadlock detection cannot know that the session waits for them, and the session merges what they leave. The scan
+had chosen its threads once, and with one thread it ran as a background session. It now takes and returns permits every
+4,096 rows, and both the scan and the final merge have threads of their own.
+
+With 8 million rows on a quiet 32-core VM, beside 20,000 transactions/s that change the key, the merge took 1.9 s before
+(one run) and 0.25-1.1 s after (three), and the build went from 1.06 to 1.4-2.2 million rows/s. The scan, with four threads,
+is now half of the time. In three of six builds the orders fell behind by 0.6-2.4 s, against 19 ms in the one run before. The
+cause was not found. Two were in a run with CPU steal. The third's run also had a stall of 0.8 s without any build.
