@@ -13,7 +13,7 @@ namespace {
 constexpr size_t kMaxUnappliedChunkCount = 4;
 // While nobody else commits, a larger window keeps replication and apply busy.
 constexpr size_t kMaxExclusiveChunkCount = 32;
-// Replay only copies sorted blocks. This cost lets about 4 MiB of them precede another commit.
+// Replay only copies sorted blocks.
 constexpr size_t kBlockChunkCost = 192;
 constexpr uint64_t kDiskCheckIntervalSize = uint64_t{4} << 20;
 
@@ -84,21 +84,16 @@ class ChunkWriter {
   }
 
   void append_entry_chunk(std::string_view payload, size_t entry_count) {
+    staged_size_ += payload.size();
+    append_chunk(payload, entry_count);
+  }
+
+  void append_chunk(std::string_view payload, size_t cost) {
     while (unapplied_lsns_.size() >=
            std::clamp(adjacent_chunk_count_, kMaxUnappliedChunkCount, kMaxExclusiveChunkCount)) {
       state_.wait_until_visible(unapplied_lsns_.front());
       unapplied_lsns_.pop_front();
     }
-    staged_size_ += payload.size();
-    const Lsn end_lsn = append_chunk(payload, entry_count);
-    const bool is_adjacent =
-        !unapplied_lsns_.empty() &&
-        end_lsn - unapplied_lsns_.back() == wal::kRecordHeaderSize + payload.size();
-    adjacent_chunk_count_ = is_adjacent ? adjacent_chunk_count_ + 1 : 0;
-    unapplied_lsns_.push_back(end_lsn);
-  }
-
-  Lsn append_chunk(std::string_view payload, size_t cost) {
     // A chunk of many small entries costs as much as a full one.
     WriteTicket ticket = state_.admit_write(std::max(payload.size(), kMaxChunkSize), cost);
     appended_size_ += payload.size();
@@ -107,9 +102,13 @@ class ChunkWriter {
     }
     const Lsn end_lsn = *state_.append_record(wal::RecordType::kChunk, payload);
     ticket.report_append(end_lsn);
+    const bool is_adjacent =
+        !unapplied_lsns_.empty() &&
+        end_lsn - unapplied_lsns_.back() == wal::kRecordHeaderSize + payload.size();
+    adjacent_chunk_count_ = is_adjacent ? adjacent_chunk_count_ + 1 : 0;
+    unapplied_lsns_.push_back(end_lsn);
     runtime::pause_at_injection_point("chunked_commit_after_chunk");
     runtime::check_interrupts();
-    return end_lsn;
   }
 
   // The drain writes the staged mutations once more, when it is too late to abort.
