@@ -42,3 +42,15 @@ the next page while it reads the current one.
 
 Transparent huge pages (`MALLOC_CONF=thp:always`) changed these three by less than their noise, and
 took pgbench's `simple-update` from 16,189 to 14,874 transactions/s. They stay off.
+
+## Empty pages at the head of a queue
+
+The writer kept a page whose rows were all deleted, and every scan of a queue's head hit it, so eviction spared it
+too. After 800,000 jobs consumed in batches, `ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED` took 0.50-0.76 ms, mostly
+in `find_pages`. A queue without a backlog did not show it, because it stays within one page.
+
+When a write empties a page, the adjacent empty pages before it now become one. The statement takes 0.04-0.07 ms
+(testing builds, three executions each, on a loaded machine). The pages that this write has emptied are left out:
+a merged page has the newest of its parts' sequences, so every scan in progress would miss the whole range. The cost
+is that a snapshot from before the previous merge misses that range as a whole. Dropping empty pages was not tried,
+since the next scan would skip their deleted keys in RocksDB.

@@ -284,6 +284,26 @@ std::vector<RangeCache::PageWrite> RangeCache::list_page_writes(
   return writes;
 }
 
+// Otherwise a scan of a queue's head would visit a page for every few rows that were ever consumed.
+void RangeCache::merge_empty_pages(const std::string& end_key, Sequence sequence_limit) {
+  Page merged{{end_key, end_key}};
+  for (auto slot = slots_.find(end_key); slot != slots_.end();
+       slot = slots_.find(merged.range.begin)) {
+    const Page& page = *slot->second.page;
+    if (!page.entries.empty() || page.sequence >= sequence_limit) {
+      break;
+    }
+    merged.range.begin = page.range.begin;
+    merged.sequence = std::max(merged.sequence, page.sequence);
+    erase_slot(slot);
+  }
+  if (merged.range.begin < end_key) {
+    PagePtr page = std::make_shared<const Page>(std::move(merged));
+    record_size_change(0, get_page_size(*page));
+    slots_.try_emplace(end_key, Slot{std::move(page)});
+  }
+}
+
 void RangeCache::apply_writes(std::span<const Mutation> mutations,
                               std::span<const KeyRange> changed_ranges, Sequence sequence,
                               ValuePatcher& patcher) {
@@ -314,6 +334,9 @@ void RangeCache::apply_writes(std::span<const Mutation> mutations,
     if (write.new_page) {
       record_size_change(get_page_size(*write.old_page), get_page_size(*write.new_page));
       slot->second.page = std::move(write.new_page);
+      if (slot->second.page->entries.empty()) {
+        merge_empty_pages(write.old_page->range.begin, sequence);
+      }
     } else {
       erase_slot(slot);
     }

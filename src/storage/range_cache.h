@@ -133,6 +133,9 @@ class RangeCache final : public CacheBudget::Cache {
   void log_keys(std::span<const Mutation> mutations, bool has_changed_ranges, Sequence sequence)
       REQUIRES(mutex_);
   std::vector<PageWrite> list_page_writes(std::span<const Mutation> mutations) REQUIRES(mutex_);
+  // Replaces the adjacent empty pages before `end_key` with one. It stops at a page that is not
+  // older than `sequence_limit`, so that scans in progress still find the result.
+  void merge_empty_pages(const std::string& end_key, Sequence sequence_limit) REQUIRES(mutex_);
 
   Mutex mutex_;
   SlotMap slots_ GUARDED_BY(mutex_);

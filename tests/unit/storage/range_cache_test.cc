@@ -80,14 +80,23 @@ class CachedModel {
       batch.erase_range(make_prefix_range(prefix));
       std::erase_if(state->values, [&](auto& entry) { return entry.first.starts_with(prefix); });
     }
-    batch.sort_mutations();
-    ++state->sequence;
-    {
-      const std::lock_guard guard(mutex_);
-      state_ = state;
+    apply_batch(batch, state);
+  }
+
+  void erase_keys(size_t first_index, size_t key_count) {
+    auto state = std::make_shared<State>(*get_state());
+    Batch batch;
+    for (size_t index = first_index; index < first_index + key_count; ++index) {
+      const std::string key = make_key(index);
+      batch.add_mutation({MutationType::kErase, 1, key});
+      state->values.erase(key);
     }
-    cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(), state->sequence,
-                        patcher_);
+    apply_batch(batch, state);
+  }
+
+  size_t count_pages(size_t key_count) {
+    return cache_.find_pages(make_key(0), make_key(key_count), get_state()->sequence, SIZE_MAX)
+        .pages.size();
   }
 
   // Compares a scan with the model, and returns the number of ranges that the cache lacked.
@@ -117,6 +126,17 @@ class CachedModel {
   }
 
  private:
+  void apply_batch(Batch& batch, const std::shared_ptr<State>& state) {
+    batch.sort_mutations();
+    ++state->sequence;
+    {
+      const std::lock_guard guard(mutex_);
+      state_ = state;
+    }
+    cache_.apply_writes(batch.get_mutations(), batch.get_erased_ranges(), state->sequence,
+                        patcher_);
+  }
+
   RangeCache cache_;
   ValuePatcher patcher_{[](std::string_view value, std::string_view patch, std::string& output) {
     output.append(value).append(patch);
@@ -137,6 +157,34 @@ TEST(RangeCacheTest, KeepsPagesCurrentUntilNoScanReadsThem) {
       model.write_random_batch(random, 20);
     }
     EXPECT_EQ(model.check_scan(*model.get_state(), 0, kKeyCount, direction), 1);
+  }
+}
+
+TEST(RangeCacheTest, MergesTheEmptyPagesAtTheHeadOfAQueue) {
+  for (const size_t batch_size : {1, 20, 200}) {
+    std::mt19937 random(batch_size);
+    CachedModel model(size_t{1} << 20);
+    model.write_random_batch(random, 2 * kKeyCount);
+    for (size_t index = 0; index < kKeyCount; index += 10) {
+      model.check_scan(*model.get_state(), index, 10, Direction::kForward);
+    }
+    ASSERT_EQ(model.count_pages(kKeyCount), kKeyCount / 10);
+    std::vector<StatePtr> states;
+    for (size_t index = 0; index < kKeyCount; index += batch_size) {
+      states.push_back(model.get_state());
+      model.erase_keys(index, batch_size);
+      EXPECT_EQ(model.check_scan(*model.get_state(), 0, kKeyCount, Direction::kForward), 0);
+      model.check_scan(*states[random() % states.size()], 0, kKeyCount, choose_direction(random));
+    }
+    EXPECT_LE(model.count_pages(kKeyCount), 2 + batch_size / 10);
+    // Random writes into the merged page, which can also empty it again.
+    for (int round = 0; round < 200; ++round) {
+      states.push_back(model.get_state());
+      model.write_random_batch(random, 3);
+      model.erase_keys(random() % 400, batch_size);
+      model.check_scan(*states[random() % states.size()], 0, kKeyCount, choose_direction(random));
+      model.check_scan(*model.get_state(), 0, kKeyCount, choose_direction(random));
+    }
   }
 }
 
