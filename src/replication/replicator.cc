@@ -224,13 +224,14 @@ class Replicator::Implementation final : public LocalEnvironment {
         exception = std::current_exception();
       }
       const LockGuard lock(mutex_);
-      *result = exception;
+      *result = std::move(exception);
       status_changed_.notify_all();
     });
     UniqueLock lock(mutex_);
     status_changed_.wait_until(lock, [&] { return result->has_value(); });
     if (**result) {
-      std::rethrow_exception(**result);
+      // Leaves no reference in the loop: ThreadSanitizer does not see libstdc++'s reference count.
+      std::rethrow_exception(std::exchange(**result, nullptr));
     }
   }
 
