@@ -299,8 +299,10 @@ class Checker:
                 return self._has_concurrent_build(operation)
             case "42704" | "55006":  # See also check_stream_errors and check_polls.
                 return kind in (Stream, ReplicaStream, Drop)
+            case "57014" if kind is BulkLoad:
+                return "user request" in message  # From cancel_commits.
             case "57014":
-                return kind is BulkLoad or kind is Creation and operation.has_timeout
+                return kind is Creation and operation.has_timeout
             case "40001" if "concurrent update" in message:
                 return kind is Transfer and operation.is_repeatable_read
             case "40001" if "concurrent schema change" in message:
