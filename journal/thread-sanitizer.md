@@ -73,3 +73,45 @@ suppressed.
 `tests/run_sanitizer sanitize` passed from start to finish at 2a5b822. With `thread-sanitize` it passed at
 39029cb, with the unit tests and 105 selected tests. As a control, with an empty suppression file three
 tests passed and the script failed on their servers' reports.
+
+## The threads added since 0.3.0
+
+These runs used 31d13ab2 and took 30 minutes, at a load average of 150 to 400 on 32 cores. They are a sample: the
+integration tests came from 31 files about the new threads, two test functions of each file in turn.
+
+| Workload | TSan | ASan and UBSan |
+|---|---|---|
+| Integration tests | 93 passed, 8 failed | 129 passed, 2 failed |
+| Of the 10 selected scenarios in `test_faults.py`, those that ended in time | 2 passed | 9 passed |
+| `random --zones --extended --inventory`, 2 sessions at 20/s, `--recovery-timeout 180` | 4 runs timed out, after 9 recoveries in all | 1 run of 5 faults passed; 2 timed out |
+| `runtime_test`, `transaction_test`, `storage_test` | 48, 64 and over 114 of 122 passed; none failed | in CI |
+| 100 s on one node: 18 sessions with locks, reservations, notifications, DDL, COPY, cancellations and system views; 5 streams with backfills and a shard | no report | no report |
+| 100 s of large batches on a standby with 3 replay helpers, readers and streams, without the `MemTable::Add` suppression | no report | not run |
+
+The last two rows used an uncommitted script that checked no results. The later random runs added `--bulk-loads`, and
+had 2,000 parcels and 400 s for the clients' start. As a control, a run without suppressions reported `Version::Unref`.
+
+ASan and UBSan reported nothing. TSan had two new reports. Neither is a real race, and neither needed a suppression:
+
+- **OpenSSL** parses an authority's extensions in the first handshake, and publishes them through the atomic
+  `ex_cached`. Two links of a gateway met there. `load_authorities` now parses them.
+- **`run_on_loop`** shared an exception between the replication loop and its caller, and libstdc++'s reference count
+  decided which freed it. The caller now takes the only reference.
+
+Each appeared once, so its absence afterwards proves little. With both changes, 33 more integration tests passed under TSan.
+
+The slow servers also showed these:
+
+- **`test_incremental_backup_copies_only_new_files` was flaky.** RocksDB rewrites the first table file after the next
+  write, in the testing build too (3 of 3 runs), and the second backup only usually came first. The test now holds an
+  older snapshot, which prevented the rewrite in 3 of 3 runs.
+- **Two standbys stayed at one LSN for two minutes** after `kill:all` under TSan, and their streams kept timing out.
+  The probable cause: `matches_last_record` scans a whole segment before the sender's first keepalive, and the receiver
+  waits 1.2 s. It was not confirmed or fixed; 0.3.0 has the same check.
+- `test_load_of_an_aborted_transaction_is_erased` nests 160 operators and gets 54001 under ASan, so the script deselects it.
+- Besides the backup test, TSan's failures were two timeouts in `test_reseed`, a lost primary in `test_index_builds`, a
+  closed stream in `test_shared_decoding` (probably `wal_sender_timeout`), and three tests that started a server during a
+  relink. Under ASan, four tests failed at first and passed in a second run, one of them after its fix; the other three's
+  errors were not saved.
+- That relink also caused seven reports with implausible stacks: running servers read their symbols from the new file.
+  With the addresses corrected, each matched an existing suppression.
