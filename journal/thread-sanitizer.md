@@ -82,9 +82,9 @@ integration tests came from 31 files about the new threads, two test functions o
 | Workload | TSan | ASan and UBSan |
 |---|---|---|
 | Integration tests | 93 passed, 8 failed | 129 passed, 2 failed |
-| Of the 10 selected scenarios in `test_faults.py`, those that ended in time | 2 passed | 9 passed |
-| `random --zones --extended --inventory`, 2 sessions at 20/s, `--recovery-timeout 180` | 4 runs timed out, after 9 recoveries in all | 1 run of 5 faults passed; 2 timed out |
-| `runtime_test`, `transaction_test`, `storage_test` | 48, 64 and over 114 of 122 passed; none failed | in CI |
+| Selected scenarios of `test_faults.py` | 3 of 3 ended in time and passed | 10 of 10 ended in time and passed |
+| `random --zones --extended --inventory`, 2 sessions at 20/s, `--recovery-timeout 180` | 1 run lost its primary during setup; 2 timed out, after 9 recoveries in all | 1 run of 5 faults passed; 2 timed out |
+| `runtime_test`, `transaction_test`, `storage_test` | 48, 64 and 114 of 122 passed before a time limit; the 7 file and uncached read tests passed separately | in CI |
 | 100 s on one node: 18 sessions with locks, reservations, notifications, DDL, COPY, cancellations and system views; 5 streams with backfills and a shard | no report | no report |
 | 100 s of large batches on a standby with 3 replay helpers, readers and streams, without the `MemTable::Add` suppression | no report | not run |
 
@@ -98,7 +98,7 @@ ASan and UBSan reported nothing. TSan had two new reports. Neither is a real rac
 - **`run_on_loop`** shared an exception between the replication loop and its caller, and libstdc++'s reference count
   decided which freed it. The caller now takes the only reference.
 
-Each appeared once, so its absence afterwards proves little. With both changes, 33 more integration tests passed under TSan.
+Each appeared once, so its absence afterwards proves little. With both changes, 59 more integration tests passed under TSan.
 
 The slow servers also showed these:
 
@@ -111,7 +111,6 @@ The slow servers also showed these:
 - `test_load_of_an_aborted_transaction_is_erased` nests 160 operators and gets 54001 under ASan, so the script deselects it.
 - Besides the backup test, TSan's failures were two timeouts in `test_reseed`, a lost primary in `test_index_builds`, a
   closed stream in `test_shared_decoding` (probably `wal_sender_timeout`), and three tests that started a server during a
-  relink. Under ASan, four tests failed at first and passed in a second run, one of them after its fix; the other three's
-  errors were not saved.
+  relink. Under ASan, four tests failed at first and passed unchanged in a second run; their errors were not saved.
 - That relink also caused seven reports with implausible stacks: running servers read their symbols from the new file.
   With the addresses corrected, each matched an existing suppression.
