@@ -1,6 +1,9 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <deque>
@@ -107,17 +110,38 @@ class TestNode final : public Listener {
   std::vector<std::string> messages_;
 };
 
+// Keeps other sockets from getting a loopback port as their ephemeral one while its node is
+// stopped. It does not listen, so connections are refused, and the node can bind the port too.
+class PortReservation {
+ public:
+  PortReservation() {
+    const int is_enabled = 1;
+    WALSHIFT_CHECK(
+        ::setsockopt(descriptor_, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) == 0);
+    socklen_t size = sizeof(address_);
+    auto* const address = reinterpret_cast<sockaddr*>(&address_);
+    WALSHIFT_CHECK(::bind(descriptor_, address, size) == 0);
+    WALSHIFT_CHECK(::getsockname(descriptor_, address, &size) == 0);
+  }
+  PortReservation(const PortReservation&) = delete;
+  PortReservation& operator=(const PortReservation&) = delete;
+  ~PortReservation() { ::close(descriptor_); }
+
+  uint16_t get_port() const { return ntohs(address_.sin_port); }
+
+ private:
+  const int descriptor_ = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  sockaddr_in address_{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+};
+
 // Four nodes with ids 1 to 4, of which node 4 cascades from node 2.
 class ClusterTest : public testing::Test {
  protected:
   ClusterTest() {
     Options options{.system_identifier = 7, .peer_secret = "secret"};
-    runtime::EventLoop loop("ports");
-    std::deque<runtime::Listener> port_reservations;
     for (NodeId id = 1; id <= 4; ++id) {
-      const auto& listener = port_reservations.emplace_back(loop, runtime::Address{"127.0.0.1", 0});
-      options.members.push_back({id, fmt::format("node{}", id),
-                                 fmt::format("127.0.0.1:{}", listener.get_port()),
+      const uint16_t port = port_reservations.emplace_back().get_port();
+      options.members.push_back({id, fmt::format("node{}", id), fmt::format("127.0.0.1:{}", port),
                                  id == 4 ? NodeId{2} : kNoNode});
     }
     for (const Member& member : options.members) {
@@ -156,6 +180,7 @@ class ClusterTest : public testing::Test {
   }
 
   TemporaryDirectory directory;
+  std::deque<PortReservation> port_reservations;
   std::deque<TestNode> nodes;
 };
 
