@@ -652,3 +652,173 @@ commits, 130 mode switches and 1,431,653 streamed transactions, and no session w
 | Control | 5.4, 6.4, 4.9, 6.2 | 27, 32, 30, 37 | 34, 41, 47, 54 | 0 |
 | Switchover | 5.3, 5.5, 5.7, 5.9 | 66, 73, 61, 71 | 91, 99, 83, 97 | 0 |
 | SIGKILL | 7.8, 5.5, 6.5, 5.3 | 345, 345, 269, 325 | 401, 401, 342, 380 | 51-77 |
+
+## The table after the speed work
+
+Where does the time go now, and is 60,000/s held? c4dfa25 has the cheaper statements and locks, thread placement, larger WAL groups and the
+profile-guided build. The runs below alternated on the drills' VMs, unthrottled for 10 s, with cached data and checked results.
+
+| Build | Commits/s | Primary, us each | Stolen on the primary, cores |
+|---|---|---|---|
+| 4403c5f | 56,382; 53,168; 53,746 | 93; 94; 94 | 0.27; 0.57; 0.22 |
+| c4dfa25 | 76,246; 74,987; 21,217 | 72; 72; 101 | 0.06; 0.06; 4.81 |
+| c4dfa25, reserved mix | 88,192 | 54 | 0.62 |
+
+The first two pairs gain 35-41% with 23% less CPU time, but the old build had more steal in both, so that is an upper bound. In the last run
+the host took 60% of the primary's cores. The whole day at 60,000/s had no violation in 8,661,233 commits:
+
+| Clients | limit | alone | switches | consumers | backfill | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| commits/s | 59,880 | 60,101 | 60,020 | 60,019 | 59,784 | 57,274 | 59,817 | 62,730 | 60,022 | 58,523 |
+| p50, ms | 5.59 | 13.9 | 11.9 | 12.4 | 12 | 102 | 478 | 36.6 | 24 | 97.5 |
+| p99, ms | 46.5 | 91.9 | 88 | 68.5 | 65.7 | 921 | 1,100 | 816 | 119 | 530 |
+| p99.9, ms | 57.6 | 120 | 137 | 84.5 | 81.9 | 1,026 | 1,138 | 907 | 153 | 604 |
+| maximum, ms | 69.2 | 139 | 172 | 110 | 111 | 1,087 | 1,176 | 951 | 181 | 664 |
+| order p50, ms | 17.7 | 44.2 | 37.4 | 42.1 | 41.3 | 126 | 525 | 64.4 | 70.6 | 143 |
+| order p99, ms | 53.4 | 110 | 110 | 78 | 75.2 | 966 | 1,125 | 849 | 143 | 574 |
+| scan p50, ms | 4.32 | 11.3 | 9.6 | 10.5 | 10.3 | 72.4 | 463 | 17.2 | 19 | 76.8 |
+| scan p99, ms | 11.5 | 41.6 | 52.6 | 23.4 | 20.1 | 900 | 1,061 | 796 | 77.8 | 509 |
+| round trip and sync, ms | 2 | | | | | | | | | |
+| errors | | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| mode switches | | | 28 | | | | | | | |
+| consumers' p50 lag, ms | | | | 10.7 | 11.2 | 16.7 | 13.3 | 14.2 | 15.1 | 14.7 |
+| consumers' p99 lag, ms | | | | 91.2 | 23.8 | 118 | 160 | 151 | 77.3 | 26.3 |
+| backfilled rows | | | | | 1,000,000 | | | | | |
+| imported rows | | | | | | 406,000 | | | | |
+| imported rows/s | | | | | | 40,804 | | | | |
+| finished reports | | | | | | | 0 | | | |
+| finished index builds | | | | | | | | 1 | | |
+| index build, s | | | | | | | | 4.33 | | |
+| logins, s | | | | | | | | | 3.11 | |
+| switchover, s | | | | | | | | | | 3.19 |
+
+| Mean latency, ms | alone | switches | consumers | backfill | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fastest 90%: waiting for a session | 0.638 | 0.419 | 0.222 | 0.21 | 129 | 400 | 44.2 | 3.46 | 61.4 |
+| fastest 90%: earlier statements | 6.29 | 5.64 | 6.12 | 6.08 | 15.2 | 16.2 | 13.2 | 10 | 17.1 |
+| fastest 90%: committing statement | 11.2 | 9.75 | 10.5 | 10.2 | 23.7 | 19.7 | 15.6 | 17.1 | 19.6 |
+| slowest 1%: waiting for a session | 13.8 | 22 | 0.927 | 0.651 | 907 | 1,031 | 815 | 44.9 | 499 |
+| slowest 1%: earlier statements | 71.8 | 64.8 | 57.5 | 55.8 | 36.9 | 66.8 | 27.7 | 69.7 | 44.7 |
+| slowest 1%: committing statement | 18.9 | 20.2 | 17.5 | 16.4 | 24.4 | 21.4 | 16.5 | 21 | 21 |
+
+| Primary's sessions, us per commit | alone | switches | consumers | backfill | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| transaction/CPU/Cpu | 86.7 | 78.7 | 87.9 | 92.9 | 115 | 92.7 | 77.9 | 104 | 94.2 |
+| transaction/Client/ClientRead | 9,362 | 8,607 | 8,133 | 8,544 | 12,155 | 14,207 | 10,885 | 12,412 | 15,087 |
+| transaction/IO/WalSync | 578 | 460 | 674 | 763 | 755 | 1,160 | 756 | 972 | 1,295 |
+| transaction/IPC/CommitDependency | 44.1 | 39.6 | 40.1 | 30.5 | 123 | 49 | 55.7 | 62.9 | 73.9 |
+| transaction/IPC/SyncRep | 2,039 | 2,949 | 2,471 | 2,758 | 3,212 | 2,778 | 3,201 | 3,564 | 4,298 |
+| transaction/IPC/WalApply | 2,047 | 1,219 | 1,342 | 1,031 | 8,581 | 3,058 | 2,028 | 2,434 | 2,022 |
+| transaction/Lock/tuple | 7.12 | 1.96 | 7.8 | 3.01 | 28.7 | 58.5 | 3.83 | 3.55 | 12.6 |
+| transaction/Scheduler/CpuQueue | 2,560 | 2,300 | 3,039 | 3,074 | 6,724 | 7,995 | 5,663 | 6,479 | 5,837 |
+| stream/CPU/Cpu | 0 | 0.824 | 0 | 0 | 0 | 0 | 0 | 0 | 10.7 |
+| stream/Client/WalSenderWaitForWal | 0 | 1.21 | 0 | 0 | 0 | 0 | 0 | 0 | 25.7 |
+| background/IPC/WalApply | 0 | 0 | 0 | 0 | 1.39 | 0 | 0 | 0 | 0 |
+| background/Scheduler/Admission | 0 | 0 | 0 | 0 | 4.95 | 0 | 0 | 0 | 0 |
+| transaction/Scheduler/Admission | 0 | 0 | 0 | 0 | 86.5 | 0 | 0 | 0 | 0 |
+| background/CPU/Cpu | 0 | 0 | 0 | 0 | 0 | 4.54 | 0 | 0 | 0 |
+| background/IO/DataFileRead | 0 | 0 | 0 | 0 | 0 | 0.795 | 0 | 0 | 0 |
+| background/IO/IoPool | 0 | 0 | 0 | 0 | 0 | 10.8 | 6.37 | 0 | 0 |
+| stream/IPC/Other | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 3.97 |
+| stream/Scheduler/CpuQueue | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 7.21 |
+
+| Mean commit in the primary, ms | alone | switches | consumers | backfill | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fastest 90%: append | 0.013 | 0.013 | 0.015 | 0.014 | 0.028 | 0.034 | 0.019 | 0.024 | 0.021 |
+| fastest 90%: local_sync | 0.655 | 0.608 | 0.713 | 0.716 | 1.19 | 1.3 | 0.908 | 0.99 | 1.06 |
+| fastest 90%: quorum | 2.42 | 2.59 | 2.67 | 2.68 | 3.69 | 3.17 | 3.39 | 3.83 | 3.57 |
+| fastest 90%: apply | 1.33 | 1.02 | 1.14 | 1.15 | 6.99 | 2.47 | 1.85 | 2.16 | 2.05 |
+| fastest 90%: wakeup | 0.813 | 0.589 | 0.67 | 0.62 | 1.94 | 2.31 | 1.29 | 1.6 | 2.32 |
+| slowest 1%: append | 0.058 | 0.04 | 0.038 | 0.032 | 10.7 | 0.264 | 0.038 | 0.107 | 0.042 |
+| slowest 1%: local_sync | 0.987 | 0.918 | 0.867 | 0.754 | 1.53 | 1.61 | 1.71 | 2.72 | 1.03 |
+| slowest 1%: quorum | 4.03 | 3.69 | 4.88 | 4.98 | 5.01 | 6.62 | 10.3 | 10.6 | 6.18 |
+| slowest 1%: apply | 5.59 | 18.6 | 5.75 | 4.45 | 15.1 | 13.8 | 9.22 | 6.15 | 5.96 |
+| slowest 1%: wakeup | 2.55 | 1.45 | 1.79 | 1.36 | 1.82 | 2.21 | 2.5 | 1.87 | 3.5 |
+
+| Primary's threads, cores | alone | switches | consumers | backfill | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| all | 4.74 | 4.53 | 4.57 | 4.48 | 5.32 | 5.43 | 5.06 | 5.06 | 5.32 |
+| all, us per commit | 78.9 | 75.4 | 76.2 | 75 | 93 | 90.7 | 80.6 | 84.2 | 90.9 |
+| huge-pages | 0.048 | 0.033 | 0.022 | 0.02 | 0.038 | 0.04 | 0.037 | 0.037 | 0.034 |
+| replay | 0.283 | 0.27 | 0.261 | 0.28 | 0.358 | 0.267 | 0.284 | 0.27 | 0.271 |
+| replication | 0.198 | 0.233 | 0.263 | 0.276 | 0.286 | 0.239 | 0.266 | 0.255 | 0.244 |
+| rocksdb:high | 0.114 | 0.083 | 0.103 | 0.059 | 0.304 | 0.158 | 0.058 | 0.123 | 0.065 |
+| rocksdb:low | 0.244 | 0.08 | 0.262 | 0 | 0.418 | 0.537 | 0.293 | 0.562 | 0.153 |
+| session | 3.6 | 3.54 | 3.39 | 3.58 | 3.5 | 3.55 | 3.63 | 3.57 | 4.04 |
+| wal-flush | 0.221 | 0.234 | 0.223 | 0.234 | 0.181 | 0.17 | 0.198 | 0.189 | 0.166 |
+| huge-pages, waiting for a core | 0.044 | 0.038 | 0.026 | 0.024 | 0.051 | 0.058 | 0.051 | 0.049 | 0.048 |
+| replay, waiting for a core | 0.269 | 0.245 | 0.274 | 0.263 | 0.371 | 0.318 | 0.292 | 0.295 | 0.281 |
+| replication, waiting for a core | 0.377 | 0.384 | 0.452 | 0.437 | 0.461 | 0.458 | 0.46 | 0.464 | 0.431 |
+| rocksdb:high, waiting for a core | 0.095 | 0.06 | 0.079 | 0.041 | 0.261 | 0.153 | 0.041 | 0.113 | 0.055 |
+| rocksdb:low, waiting for a core | 0.226 | 0.063 | 0.206 | 0 | 0.355 | 0.459 | 0.225 | 0.436 | 0.147 |
+| session, waiting for a core | 2.23 | 2.08 | 2.29 | 2.09 | 2.55 | 2.66 | 2.44 | 2.51 | 2.32 |
+| wal-flush, waiting for a core | 0.268 | 0.277 | 0.285 | 0.284 | 0.289 | 0.289 | 0.304 | 0.296 | 0.261 |
+| key-filter | 0.003 | 0.03 | 0.016 | 0.01 | 0.007 | 0.016 | 0.012 | 0.007 | 0.016 |
+| key-filter, waiting for a core | 0.004 | 0.021 | 0.013 | 0.007 | 0.008 | 0.019 | 0.013 | 0.009 | 0.015 |
+| io | 0.001 | 0.001 | 0.002 | 0.002 | 0.031 | 0.422 | 0.255 | 0.003 | 0.094 |
+| replay-helper | 0 | 0 | 0 | 0 | 0.088 | 0.003 | 0 | 0.001 | 0.001 |
+| statistics | 0 | 0 | 0 | 0 | 0.087 | 0 | 0 | 0 | 0.164 |
+| io, waiting for a core | 0.002 | 0.002 | 0.004 | 0.002 | 0.059 | 0.447 | 0.214 | 0.003 | 0.16 |
+| replay-helper, waiting for a core | 0 | 0 | 0 | 0 | 0.133 | 0.006 | 0.001 | 0.002 | 0.002 |
+| statistics, waiting for a core | 0 | 0 | 0 | 0 | 0.109 | 0 | 0 | 0 | 0.249 |
+| timer, waiting for a core | 0.016 | 0.017 | 0.019 | 0.016 | 0.024 | 0.021 | 0.018 | 0.021 | 0.05 |
+| hot-set-server, waiting for a core | 0.004 | 0.003 | 0.003 | 0.003 | 0.003 | 0.004 | 0.005 | 0.005 | 0.031 |
+
+| Primary's machine | alone | switches | consumers | backfill | import | reports | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| user cores | 4.03 | 3.77 | 3.85 | 3.8 | 4.74 | 4.8 | 4.46 | 4.57 | 4.78 |
+| system cores | 1.79 | 1.86 | 1.95 | 1.98 | 1.63 | 1.69 | 1.74 | 1.68 | 1.56 |
+| interrupt cores | 0.242 | 0.283 | 0.277 | 0.279 | 0.238 | 0.212 | 0.253 | 0.235 | 0.285 |
+| idle cores | 1.6 | 1.73 | 1.65 | 1.69 | 1.16 | 1.08 | 1.32 | 1.29 | 1.2 |
+| I/O wait cores | 0.084 | 0.102 | 0.094 | 0.097 | 0.04 | 0.034 | 0.055 | 0.048 | 0.037 |
+| stolen cores | 0.042 | 0.039 | 0.067 | 0.093 | 0.073 | 0.027 | 0.038 | 0.06 | 0.025 |
+| sent MB/s | 36.8 | 63.2 | 77.3 | 77.7 | 120 | 77.2 | 86.9 | 77.4 | 160 |
+| received MB/s | 14.3 | 14.4 | 14.6 | 14.6 | 13.2 | 13.7 | 14.6 | 14.3 | 14.1 |
+| disk MB/s | 57.3 | 51.6 | 79.3 | 59 | 95.1 | 84.6 | 77.9 | 72.2 | 54.1 |
+| disk reads/s | 8.9 | 3.5 | 11.8 | 4 | 0.3 | 0.4 | 8.3 | 10.9 | 2.3 |
+| disk writes/s | 5,889 | 6,543 | 5,954 | 6,018 | 3,315 | 2,778 | 4,364 | 3,851 | 3,125 |
+
+| Machines, whole run | client 0 | client 1 | client 2 | node10 | node7 | node8 | node9 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| user cores | 1.21 | 0.926 | 0.896 | 0.922 | 3.98 | 1.32 | 1.13 |
+| system cores | 1.9 | 1.51 | 1.5 | 0.651 | 1.75 | 0.653 | 0.68 |
+| interrupt cores | 0.792 | 0.637 | 0.646 | 0.108 | 0.251 | 0.118 | 0.125 |
+| idle cores | 3.29 | 4.43 | 4.34 | 5.81 | 1.75 | 5.66 | 5.75 |
+| I/O wait cores | 0.001 | 0 | 0 | 0.118 | 0.077 | 0.102 | 0.112 |
+| stolen cores | 0.629 | 0.157 | 0.257 | 0.283 | 0.051 | 0.055 | 0.153 |
+| sent MB/s | 4.84 | 5.34 | 5.25 | 67.9 | 70.4 | 98 | 67.8 |
+| received MB/s | 100 | 70.8 | 70.8 | 20.2 | 14.7 | 19.7 | 20.1 |
+| disk MB/s | 7.72 | 0.528 | 0.518 | 64.8 | 71.5 | 63.4 | 63.2 |
+| disk reads/s | 3.54 | 0.508 | 0.075 | 7.24 | 6.38 | 6.39 | 5.49 |
+| disk writes/s | 3.53 | 0.317 | 0.308 | 2,233 | 4,956 | 1,741 | 1,690 |
+| gateway, cores | 1.65 | 1.38 | 1.37 | | | | |
+| load generator, cores | 1.28 | 1.17 | 1.12 | | | | |
+| gateway, waiting for a core | 0.85 | 0.391 | 0.408 | | | | |
+| load generator, waiting for a core | 0.742 | 0.438 | 0.434 | | | | |
+| node4, cores | | | | 1.26 | | | |
+| node4, waiting for a core | | | | 0.029 | | | |
+| node1, cores | | | | | 4.63 | | |
+| node1, waiting for a core | | | | | 3.62 | | |
+| node2, cores | | | | | | 1.68 | |
+| node2, waiting for a core | | | | | | 0.255 | |
+| node3, cores | | | | | | | 1.49 |
+| node3, waiting for a core | | | | | | | 0.034 |
+
+- **The rate is held, with p99.9 at 1.4-2.3 times the limit,** in the first four phases. The limit's p99.9 is 59.6 ms.
+- **The primary computes.** At 75-79 us per commit, with the tunnel, it is within a fifth of its peak, so the queue for a session thread is
+  2-3 ms. The import and the reports add 15-18 us per commit, that queue reaches 7-8 ms, and the pools fall behind.
+- **The switchover's longest attempt took 221 ms.** Its maximum of 664 ms is the backlog, which the remaining fifth clears slowly.
+- The next gains are in CPU time and in giving bulk work less while the queue is long. The profile is flat, and led by cache misses on
+  rows and session state.
+
+On one 32-core VM, the unreserved mix from direct sessions (`--targets T2`, alternating, checked) reached 121,582, 121,154 and 118,833/s on
+c4dfa25, against 120,408, 125,118 and 123,718 on 2f34b4c. Its median is 2% lower, with a quarter of the machine idle in both.
+
+Beside 20,000/s on such a VM, 4403c5f and 3de468b alternated three times, with checked rows:
+
+| Work | 4403c5f | Slowest order, ms | 3de468b | Slowest order, ms |
+|---|---|---|---|---|
+| `COPY` of 1.5 million ordered rows, MB/s | 16, 22, 22 | 50, 15, 18 | 54, 51, 51 | 16, 16, 41 |
+| Index on 3 million rows, million rows/s | 1.11, 1.06, 1.13 | 17, 12, 11 | 1.82, 1.72, 1.78 | 16, 14, 15 |
+
+These inputs are under half of those that delayed orders by seconds, so they do not show that the delays are gone.

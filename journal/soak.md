@@ -99,3 +99,9 @@ The soak test never restarts two of the nodes, since that would hide a leak. It 
 each of which creates and drops its tables. A resource's median in the last third of the run may exceed that
 of the second third by 8 MiB of memory, 64 mappings, 8 table files, 4 other descriptors, 2 threads, 32 MiB of
 WAL or 64 MiB of other files. It does not detect memory that a session frees when it ends.
+
+## A run before release 0.4.0
+
+On 4403c5f, beside a load average of 50-190, the soak passed 24 rounds, and failed in the 25th, after 69 minutes and 419 faults. A large
+transaction got 53100 during `abandoned_slot`. The refusal was right, but its message did not name the large transaction, which the checker
+requires; it now does. No other promise was violated. The run ended before the resources were compared.
