@@ -76,3 +76,10 @@ Scripts that were not kept:
 The misses showed a weak workload. Loads were deleted before a reader saw them moved, so one now stays. Kills and
 cancellations apparently came before any block had reached the store, so half of the loads now use several statements with descending
 keys, and another session cancels their commits. The last two faults were caught on one node without injected faults.
+
+## The repeat on 3de468b
+
+One cluster had 70 random faults (seed 4431, with `--zones --extended --inventory --bulk-loads`). It lost no commit and gave no wrong answer, but
+**failed P2 twice:** two cluster slots, 90-100 MB behind, were invalidated as `wal_removed` 8 s after a standby had restarted from
+`full_disk_wal_and_outage`. No disk was full. The unconfirmed guess is that the standby took the injected ENOSPC for an exhausted quota,
+discarded the slots' WAL (`discard_backlog_wal`), and invalidated them once it had caught up. Four recoveries took 10.1-12.5 s on the loaded machine.

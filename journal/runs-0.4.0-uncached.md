@@ -190,3 +190,147 @@ A comparison needs a fixed primary, and a load for each build.
 
 Short runs end before compaction reaches its steady state, and before the updates have spread over the levels. Does the
 cluster hold the customer's present 20,000/s for a whole peak day on 12 GB in 1.2 GB, and which phase is the worst?
+
+This is c3b5e06, before the profile-guided build, with 92 million parcels (11.9-12.1 GB) and `--rate 20000 --phase-seconds 164`. The
+`reports` phase was omitted, because its spill does not fit on these disks. **The tables were written down before the checker had
+finished, so they count as unchecked.** A first load had ended after 28 s, when the primary resigned because a read had stalled for 1.2 s; whether the
+VM's disk or the server caused that is unknown.
+
+| Clients | limit | alone | switches | consumers | backfill | import | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| commits/s | 19,972 | 20,004 | 20,003 | 20,000 | 19,994 | 20,016 | 20,015 | 20,002 | 20,031 |
+| p50, ms | 5.62 | 7.23 | 16.5 | 9.73 | 9.54 | 36.9 | 36.1 | 14.8 | 25.5 |
+| p99, ms | 42.6 | 39.9 | 113 | 50.3 | 47.6 | 244 | 275 | 112 | 232 |
+| p99.9, ms | 56.4 | 51 | 183 | 77.5 | 68.8 | 304 | 363 | 182 | 357 |
+| maximum, ms | 93.5 | 81.2 | 284 | 189 | 140 | 428 | 523 | 374 | 514 |
+| order p50, ms | 20.7 | 23.3 | 46 | 28.7 | 27.7 | 81.6 | 82.8 | 41.3 | 61 |
+| order p99, ms | 50.5 | 45.9 | 148 | 62.6 | 57.5 | 279 | 314 | 144 | 294 |
+| scan p50, ms | 4.61 | 6.3 | 13.2 | 8.4 | 8.25 | 28.1 | 26.1 | 11.9 | 18.3 |
+| scan p99, ms | 11.4 | 13.2 | 44 | 20.6 | 19.5 | 108 | 141 | 46.6 | 116 |
+| round trip and sync, ms | 1.96 | | | | | | | | |
+| errors | | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| mode switches | | | 452 | | | | | | |
+| consumers' p50 lag, ms | | | | 23.4 | 27.8 | 34.1 | 35.2 | 37.8 | 22.4 |
+| consumers' p99 lag, ms | | | | 37.4 | 43.6 | 90.8 | 58.1 | 60 | 54.6 |
+| backfilled rows | | | | | 42,080,884 | | | | |
+| imported rows | | | | | | 2,977,000 | | | |
+| imported rows/s | | | | | | 18,018 | | | |
+| finished index builds | | | | | | | 0 | | |
+| index build, s | | | | | | | 163 | | |
+| logins, s | | | | | | | | 2.93 | |
+| switchover, s | | | | | | | | | 3.12 |
+
+| Mean latency, ms | alone | switches | consumers | backfill | import | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fastest 90%: waiting for a session | 0.11 | 0.135 | 0.083 | 0.08 | 0.697 | 1.23 | 0.144 | 0.298 |
+| fastest 90%: earlier statements | 3.42 | 6.6 | 4.2 | 4.05 | 10.8 | 11.8 | 6.14 | 9.48 |
+| fastest 90%: committing statement | 6.08 | 13.4 | 8.21 | 8.05 | 27.5 | 26.3 | 12.3 | 19 |
+| slowest 1%: waiting for a session | 0.425 | 0.489 | 0.23 | 0.243 | 21.8 | 56.9 | 1.7 | 38.4 |
+| slowest 1%: earlier statements | 35.8 | 111 | 47.5 | 43.7 | 197 | 201 | 109 | 195 |
+| slowest 1%: committing statement | 8.65 | 30.7 | 14.1 | 12.5 | 53.7 | 53.7 | 30.6 | 50.5 |
+
+| Primary's sessions, us per commit | alone | switches | consumers | backfill | import | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| transaction/CPU/Cpu | 133 | 249 | 209 | 203 | 331 | 328 | 260 | 283 |
+| transaction/Client/ClientRead | 5,191 | 9,746 | 5,900 | 5,728 | 15,513 | 17,084 | 9,063 | 13,037 |
+| transaction/IO/DataFileRead | 224 | 556 | 352 | 368 | 706 | 816 | 502 | 708 |
+| transaction/IO/WalSync | 456 | 962 | 593 | 591 | 1,029 | 1,092 | 875 | 1,027 |
+| transaction/IPC/CommitDependency | 13.7 | 38.8 | 21.8 | 26.2 | 62.4 | 38.6 | 31.9 | 32.5 |
+| transaction/IPC/SyncRep | 1,841 | 3,023 | 2,358 | 2,316 | 3,099 | 2,734 | 2,540 | 2,719 |
+| transaction/IPC/WalApply | 208 | 845 | 488 | 445 | 3,344 | 1,043 | 606 | 746 |
+| transaction/Lock/tuple | 0.56 | 3.73 | 1.26 | 2.51 | 5.91 | 5.37 | 3.35 | 4.62 |
+| transaction/Scheduler/CpuQueue | 908 | 4,967 | 1,931 | 1,840 | 17,038 | 18,673 | 4,808 | 11,369 |
+| stream/CPU/Cpu | 0 | 0.948 | 0 | 0 | 0 | 0 | 0 | 25.8 |
+| stream/Client/WalSenderWaitForWal | 0 | 4.38 | 0 | 0 | 0 | 0 | 0 | 133 |
+| background/CPU/Cpu | 0 | 0 | 0 | 0 | 0.523 | 0 | 0 | 0 |
+| background/Scheduler/Admission | 0 | 0 | 0 | 0 | 0.823 | 0 | 0 | 0 |
+| transaction/Scheduler/Admission | 0 | 0 | 0 | 0 | 254 | 1.69 | 0 | 0 |
+| background/IO/IoPool | 0 | 0 | 0 | 0 | 0 | 49.6 | 0 | 0 |
+| stream/IPC/Other | 0 | 0.197 | 0 | 0 | 0 | 0 | 0 | 11 |
+| stream/Scheduler/CpuQueue | 0 | 0.374 | 0 | 0 | 0 | 0 | 0 | 26.4 |
+
+| Mean commit in the primary, ms | alone | switches | consumers | backfill | import | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| fastest 90%: append | 0.01 | 0.019 | 0.016 | 0.015 | 0.031 | 0.03 | 0.02 | 0.021 |
+| fastest 90%: local_sync | 0.481 | 0.944 | 0.636 | 0.631 | 1.18 | 1.22 | 0.834 | 1.02 |
+| fastest 90%: quorum | 1.71 | 2.84 | 2.24 | 2.24 | 2.96 | 2.73 | 2.57 | 2.61 |
+| fastest 90%: apply | 0.222 | 0.674 | 0.374 | 0.363 | 2.69 | 0.838 | 0.528 | 0.701 |
+| fastest 90%: wakeup | 0.185 | 0.814 | 0.34 | 0.328 | 3.25 | 3.4 | 0.736 | 2.01 |
+| slowest 1%: append | 0.039 | 0.071 | 0.088 | 0.07 | 34.2 | 0.622 | 0.121 | 0.071 |
+| slowest 1%: local_sync | 0.768 | 1.93 | 1.08 | 1.06 | 1.97 | 2.2 | 1.64 | 1.9 |
+| slowest 1%: quorum | 3.84 | 6.28 | 4.79 | 4.71 | 5.5 | 5.05 | 4.8 | 4.94 |
+| slowest 1%: apply | 1.25 | 2.87 | 2.29 | 2.44 | 15.2 | 3.43 | 2.58 | 2.48 |
+| slowest 1%: wakeup | 0.466 | 4.2 | 1.65 | 1.28 | 5.46 | 12.2 | 5 | 10.7 |
+
+| Primary's threads, cores | alone | switches | consumers | backfill | import | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| all | 3.96 | 4.89 | 4.56 | 4.53 | 5.7 | 5.63 | 5.04 | 5.64 |
+| all, us per commit | 198 | 244 | 228 | 227 | 285 | 281 | 252 | 281 |
+| disk-reader | 0.251 | 0.231 | 0.243 | 0.246 | 0.234 | 0.243 | 0.253 | 0.249 |
+| replay | 0.137 | 0.137 | 0.127 | 0.126 | 0.164 | 0.12 | 0.127 | 0.129 |
+| replication | 0.235 | 0.209 | 0.241 | 0.241 | 0.197 | 0.187 | 0.228 | 0.202 |
+| rocksdb:high | 0.033 | 0.04 | 0.033 | 0.033 | 0.119 | 0.037 | 0.038 | 0.037 |
+| rocksdb:low | 0.189 | 0.269 | 0.305 | 0.28 | 0.965 | 0.579 | 0.325 | 0.507 |
+| session | 2.81 | 3.73 | 3.33 | 3.33 | 3.7 | 3.81 | 3.8 | 4.21 |
+| wal-flush | 0.244 | 0.188 | 0.216 | 0.215 | 0.137 | 0.133 | 0.192 | 0.16 |
+| disk-reader, waiting for a core | 0.21 | 0.308 | 0.306 | 0.309 | 0.373 | 0.366 | 0.334 | 0.363 |
+| replay, waiting for a core | 0.101 | 0.17 | 0.156 | 0.156 | 0.24 | 0.177 | 0.166 | 0.179 |
+| replication, waiting for a core | 0.248 | 0.4 | 0.441 | 0.443 | 0.452 | 0.447 | 0.47 | 0.435 |
+| rocksdb:low, waiting for a core | 0.075 | 0.266 | 0.238 | 0.224 | 1.09 | 0.711 | 0.343 | 0.633 |
+| session, waiting for a core | 1.24 | 2.16 | 2.08 | 2.07 | 2.89 | 2.83 | 2.31 | 2.54 |
+| wal-flush, waiting for a core | 0.197 | 0.278 | 0.287 | 0.291 | 0.251 | 0.241 | 0.292 | 0.274 |
+| purge-memory | 0.013 | 0.021 | 0.019 | 0.018 | 0.092 | 0.05 | 0.026 | 0.047 |
+| purge-memory, waiting for a core | 0.009 | 0.029 | 0.022 | 0.021 | 0.123 | 0.076 | 0.033 | 0.066 |
+| rocksdb:high, waiting for a core | 0.013 | 0.042 | 0.029 | 0.031 | 0.144 | 0.049 | 0.044 | 0.05 |
+| replay-helper | 0 | 0 | 0 | 0 | 0.021 | 0 | 0 | 0 |
+| huge-pages, waiting for a core | 0.006 | 0.019 | 0.015 | 0.015 | 0.024 | 0.03 | 0.021 | 0.023 |
+| io, waiting for a core | 0.004 | 0.019 | 0.005 | 0.005 | 0.028 | 0.536 | 0.006 | 0.043 |
+| replay-helper, waiting for a core | 0 | 0 | 0 | 0 | 0.048 | 0 | 0 | 0 |
+| statistics, waiting for a core | 0.005 | 0.016 | 0 | 0 | 0.025 | 0 | 0 | 0.05 |
+| timer, waiting for a core | 0.008 | 0.018 | 0.014 | 0.014 | 0.022 | 0.021 | 0.017 | 0.021 |
+| io | 0.005 | 0.011 | 0.004 | 0.004 | 0.014 | 0.425 | 0.005 | 0.022 |
+| statistics | 0.008 | 0.011 | 0 | 0 | 0.015 | 0 | 0 | 0.03 |
+
+| Primary's machine | alone | switches | consumers | backfill | import | index | logins | switchover |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| user cores | 2.84 | 3.83 | 3.44 | 3.41 | 4.62 | 4.57 | 3.9 | 4.55 |
+| system cores | 2.01 | 1.94 | 2.2 | 2.23 | 2.01 | 2.06 | 2.14 | 2.02 |
+| interrupt cores | 0.311 | 0.283 | 0.333 | 0.337 | 0.27 | 0.27 | 0.317 | 0.296 |
+| idle cores | 2.32 | 1.27 | 1.65 | 1.65 | 0.864 | 0.848 | 1.27 | 0.855 |
+| I/O wait cores | 0.342 | 0.139 | 0.199 | 0.204 | 0.087 | 0.087 | 0.149 | 0.083 |
+| stolen cores | 0.031 | 0.369 | 0.031 | 0.027 | 0.029 | 0.06 | 0.074 | 0.062 |
+| sent MB/s | 13.8 | 21.3 | 27.1 | 28.1 | 47.6 | 26.3 | 26.9 | 68.3 |
+| received MB/s | 5.87 | 5.6 | 6.05 | 6.41 | 5.5 | 5.55 | 5.79 | 5.57 |
+| disk MB/s | 69 | 70.8 | 82.5 | 85.7 | 176 | 153 | 91.1 | 100 |
+| disk reads/s | 11,635 | 11,908 | 12,572 | 13,022 | 16,828 | 17,142 | 15,034 | 16,110 |
+| disk writes/s | 7,260 | 4,367 | 6,128 | 6,222 | 3,350 | 3,004 | 4,857 | 3,741 |
+
+| Machines, whole run | client 0 | client 1 | client 2 | node0 | node1 | node2 | node3 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| user cores | 0.5 | 0.556 | 0.438 | 3.48 | 1.2 | 0.749 | 0.924 |
+| system cores | 0.966 | 1.07 | 0.913 | 1.91 | 0.633 | 0.531 | 0.599 |
+| interrupt cores | 0.443 | 0.544 | 0.454 | 0.278 | 0.096 | 0.079 | 0.091 |
+| idle cores | 5.79 | 4.84 | 5.67 | 1.91 | 5.74 | 6.33 | 5.71 |
+| I/O wait cores | 0.001 | 0 | 0 | 0.162 | 0.137 | 0.151 | 0.165 |
+| stolen cores | 0.31 | 0.998 | 0.542 | 0.133 | 0.113 | 0.099 | 0.459 |
+| sent MB/s | 2.26 | 2.02 | 2.19 | 23.8 | 39.4 | 22.7 | 22.6 |
+| received MB/s | 39.2 | 23.5 | 23.5 | 5.93 | 6.76 | 6.96 | 6.91 |
+| disk MB/s | 4.86 | 0.024 | 0.031 | 90.1 | 53.3 | 44.8 | 43 |
+| disk reads/s | 0.989 | 0.107 | 0.48 | 12,319 | 2,040 | 619 | 514 |
+| disk writes/s | 3 | 0.05 | 0.052 | 4,617 | 1,738 | 2,328 | 1,587 |
+| gateway, cores | 0.739 | 0.943 | 0.751 | | | | |
+| load generator, cores | 0.609 | 0.75 | 0.612 | | | | |
+| gateway, waiting for a core | 0.082 | 0.178 | 0.095 | | | | |
+| load generator, waiting for a core | 0.12 | 0.229 | 0.135 | | | | |
+| node1, cores | | | | 4.49 | | | |
+| node1, waiting for a core | | | | 3.62 | | | |
+| node2, cores | | | | | 1.56 | | |
+| node2, waiting for a core | | | | | 0.442 | | |
+| node3, cores | | | | | | 1.04 | |
+| node3, waiting for a core | | | | | | 0.015 | |
+| node4, cores | | | | | | | 1.23 |
+| node4, waiting for a core | | | | | | | 0.032 |
+
+The rate held for 30 minutes without an error, but five of eight phases exceeded 200 ms. The primary computed: it needed 198 us per commit
+at first and 227-285 later, three times as much as on cached data, and had 0.8-2.3 idle cores. The slow phases are those in which the queue for a
+session thread grew, to 5-19 ms. The index build did not finish in its 164 s.
