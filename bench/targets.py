@@ -64,7 +64,7 @@ def summarize_latency(traffic: PgbenchRun, load: Load, windows: list[Interval],
     """Also writes the timeline, with `windows` marked."""
     entries = load.wait_for_entries(traffic)
     is_in_window = find_scheduled_within(entries, windows)
-    write_timeline(load.timeline_path, entries, is_in_window, window_label)
+    write_timeline(load.timeline_path, entries, {window_label: is_in_window})
     figures = {"p99.9, ms": compute_latency_ms(entries, 99.9),
                "maximum, ms": compute_latency_ms(entries, 100),
                "p50, ms": compute_latency_ms(entries, 50),

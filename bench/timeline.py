@@ -1,7 +1,7 @@
 """Commit latency over time, as a CSV file and, if gnuplot is installed, as a plot."""
 
 import shutil
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -23,8 +23,10 @@ def find_scheduled_within(entries: Entries, windows: Sequence[Interval]) -> NDAr
     return np.asarray(starts.searchsorted(times) > ends.searchsorted(times))
 
 
-def write_timeline(path: Path, entries: Entries, is_marked: NDArray[np.bool_], label: str) -> None:
-    """Writes the CSV file `path`, and an SVG file beside it. `label` describes `is_marked`."""
+def write_timeline(path: Path, entries: Entries, masks: Mapping[str, NDArray[np.bool_]],
+                   plot_script: Path = PLOT_SCRIPT) -> None:
+    """Writes the CSV file `path`, and an SVG file beside it. Each of `masks` adds a column with the
+    share of the entries that it selects."""
     times = entries["scheduled_time"]
     first_time = times.min()
     bin_seconds = max(MIN_BIN_SECONDS, round((times.max() - first_time) / MAX_BIN_COUNT, 1))
@@ -32,13 +34,15 @@ def write_timeline(path: Path, entries: Entries, is_marked: NDArray[np.bool_], l
     order = bin_indexes.argsort(kind="stable")
     latencies_ms = (entries["end_time"] - times) * 1000
     with path.open("w") as file:
-        print(f"epoch seconds,seconds,commits/s,p50,p99.9,maximum,share {label}", file=file)
+        print("epoch seconds,seconds,commits/s,p50,p99.9,maximum",
+              *(f"share {label}" for label in masks), sep=",", file=file)
         for index, members in enumerate(np.split(order, np.bincount(bin_indexes).cumsum())):
             if members.size:
                 seconds = index * bin_seconds
                 percentiles = [compute_percentile(latencies_ms[members], percent)
                                for percent in (50, 99.9, 100)]
+                shares = [mask[members].mean() for mask in masks.values()]
                 np.savetxt(file, [[first_time + seconds, seconds, members.size / bin_seconds,
-                                   *percentiles, is_marked[members].mean()]], "%.3f", ",")
+                                   *percentiles, *shares]], "%.3f", ",")
     if shutil.which("gnuplot"):
-        path.with_suffix(".svg").write_text(run_command("gnuplot", "-c", PLOT_SCRIPT, path).stdout)
+        path.with_suffix(".svg").write_text(run_command("gnuplot", "-c", plot_script, path).stdout)

@@ -77,4 +77,4 @@ def plot_latency(path: Path, attempts: Records, events: Sequence[Event]) -> None
     commits = attempts.compress((attempts["outcome"] == COMMITTED)
                                 & (attempts["end_time"] >= events[0].start_time))
     windows = [(event.start_time, event.end_time) for event in events]
-    write_timeline(path, commits, find_scheduled_within(commits, windows), "in faults")
+    write_timeline(path, commits, {"in faults": find_scheduled_within(commits, windows)})

@@ -29,7 +29,7 @@ from harness.checker.arrays import select_script
 from harness.checker.deliveries import UNCHECKED_TABLES
 from harness.checker.tables import COLUMNS
 from harness.clock import read_clock
-from harness.cluster import Cluster, FleetCluster, start_walshift
+from harness.cluster import REPOSITORY, Cluster, FleetCluster, start_walshift
 from harness.experiment import ParallelLoadExperiment
 from harness.gateway import get_client_address
 from harness.program import (MissedTarget, add_count_option, add_subcommand, create_parser,
@@ -74,11 +74,13 @@ def check_side_loads(measurements: Measurements, server: Server) -> None:
                    f"{sum(count for _, _, count in results.values())} reconnections")
 
 
-def report_run(cluster: Cluster, directory: Path, clock_tolerance_seconds: float) -> list[str]:
+def report_run(cluster: Cluster, directory: Path, plot_directory: Path,
+               clock_tolerance_seconds: float) -> list[str]:
     """Returns the missed targets."""
     measurements = Measurements(directory)
     summary = Summary(measurements)
     print("", *summary.format_tables(), "", sep="\n\n", flush=True)
+    summary.write_plot(plot_directory)
     misses = list(summary.find_misses())
     del summary  # The checker needs the memory.
     recording = read_recordings(directory)
@@ -112,7 +114,7 @@ def run_locally(options: argparse.Namespace) -> None:
                                        directory, "this machine", **commit_limit)
             clients.run_phases(phases)
             sampling.result()
-        misses = report_run(cluster, directory, 0)
+        misses = report_run(cluster, directory, options.plot_directory, 0)
     if misses:
         raise MissedTarget("\n".join(misses))
 
@@ -172,7 +174,8 @@ def run_clients(options: argparse.Namespace) -> None:
 def run_report(options: argparse.Namespace) -> None:
     """Summarizes and checks the recordings of one run, at any depth below the output directory."""
     if misses := report_run(FleetCluster(options.binary, options.data_directory),
-                            options.output_directory, options.clock_tolerance_ms / 1000):
+                            options.output_directory, options.plot_directory,
+                            options.clock_tolerance_ms / 1000):
         raise MissedTarget("\n".join(misses))
 
 
@@ -190,6 +193,9 @@ def parse_options() -> argparse.Namespace:
     for command in monitor, clients, report:
         command.add_argument("--output-directory", type=Path, required=True, metavar="DIRECTORY",
                              help="for the recordings")
+    for command in run, report:
+        command.add_argument("--plot-directory", type=Path, default=REPOSITORY / "build/bench",
+                             metavar="DIRECTORY", help="for peak-day.svg and its data")
     for command in run, prepare, clients:
         add_count_option(command, "--parcels", 1_000_000, "rows in the parcels table")
     for command in run, prepare:

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 
 import numpy as np
 
@@ -9,11 +10,13 @@ from bench.drill.load import COMMITTED
 from bench.peak_day.clients import CEILING_FILE_NAME
 from bench.peak_day.measurements import Measurements
 from bench.peak_day.schedule import Phase
+from bench.timeline import write_timeline
 from harness.checker.arrays import Array, has_script
 from harness.checker.history import Records
 from harness.report import Figures, format_number
 from harness.workload import CHECKOUT, ORDER, SCAN, compute_latency_ms, compute_percentile
 
+PLOT_SCRIPT = Path(__file__).with_name("timeline.gnuplot")
 MAX_LATENCY_MS = 200
 MAX_LAG_MS = 100
 MAX_RATIO_TO_LIMIT = 2
@@ -137,6 +140,14 @@ class Summary:
             for name, rates in self._compute_primary_rates("machine/").items()})
         yield format_table("Machines, whole run", self._summarize_machines())
         yield "\n".join(self._describe_slowest_transactions())
+
+    def write_plot(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        (directory / "phases.csv").write_text("phase,seconds\n" + "".join(
+            f"{phase.name},{phase.start_time - self._phases[0].start_time}\n"
+            for phase in self._phases))
+        write_timeline(directory / "peak-day.csv", np.concatenate(list(self._commits.values())), {},
+                       PLOT_SCRIPT)
 
     def find_misses(self) -> Iterator[str]:
         limits = {"p99.9, ms": MAX_RATIO_TO_LIMIT * self._latency["limit"]["p99.9, ms"],

@@ -28,11 +28,12 @@ from harness.workload import CHECKOUT, ORDER, SQL_DIRECTORY, run_psql, set_reser
 PARCEL_COUNT = 2000
 
 
-def test_all_phases_are_checked_and_reported(walshift_binary):
+def test_all_phases_are_checked_and_reported(walshift_binary, tmp_path):
     result = run_command(
         sys.executable, "-m", "bench.peak_day", "--binary", walshift_binary, "run", "--rate=300",
         f"--parcels={PARCEL_COUNT}", "--sessions=8", "--idle-sessions=4", "--logins=2",
-        "--consumers=3", "--phase-seconds=1", "--warmup=0", cwd=REPOSITORY, check=False)
+        "--consumers=3", "--phase-seconds=1", "--warmup=0", f"--plot-directory={tmp_path}",
+        cwd=REPOSITORY, check=False)
     # A slow machine may miss a target.
     expected_status = MISSED_TARGET_STATUS if "TARGET MISSED" in result.stderr else 0
     assert result.returncode == expected_status, result.stderr
@@ -41,6 +42,8 @@ def test_all_phases_are_checked_and_reported(walshift_binary):
     assert re.findall(r"[a-z]+", header) == list(PHASE_LENGTHS)
     for label in "slowest 1%: quorum", "transaction/CPU/Cpu", "consumers' p99 lag", "idle cores":
         assert label in result.stdout
+    plot = (tmp_path / "peak-day.svg").read_text()
+    assert all(f">{name}<" in plot for name in PHASE_LENGTHS)
 
 
 def test_slowest_commits_are_split_by_their_own_phases():
