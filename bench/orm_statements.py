@@ -185,7 +185,7 @@ def parse_options() -> argparse.Namespace:
 
 def main() -> None:
     options = parse_options()
-    statements = [each for each in read_statements() if options.match in each.name]
+    statements = [statement for statement in read_statements() if options.match in statement.name]
     if not statements:
         raise SystemExit(f"error: no statement's name contains {options.match!r}")
     elapsed_ms: tuple[Samples, Samples] = defaultdict(list), defaultdict(list)

@@ -32,7 +32,7 @@ def make_token_headers(token_path: Path | None) -> dict[str, str]:
     return {"Authorization": f"Bearer {token_path.read_text().strip()}"}
 
 
-def remove_witnesses(system_identifier: str, node_id: int | None = None) -> None:
+def remove_boot_states(system_identifier: str, node_id: int | None = None) -> None:
     pattern = f"walshift-{os.geteuid()}-{system_identifier}-{node_id or '*'}-*"
     for path in Path("/dev/shm").glob(pattern):
         path.unlink(missing_ok=True)
@@ -86,12 +86,12 @@ class Node(Server):
     def kill(self) -> None:
         self.cluster.kill([self])
 
-    def remove_witness(self) -> None:
+    def remove_boot_state(self) -> None:
         """Makes the next start of the stopped node like the first one after a reboot."""
         configuration = tomllib.loads(self.directory.with_suffix(".toml").read_text())
         [node_id] = [member["id"]
                      for member in configuration["members"] if member["name"] == self.name]
-        remove_witnesses(self.system_identifier, node_id)
+        remove_boot_states(self.system_identifier, node_id)
 
     def pause(self) -> None:
         pause_process(self._get_running_pid())
@@ -131,7 +131,7 @@ class Cluster(BaseCluster):
     def __exit__(self, *exception: object) -> None:
         super().__exit__(*exception)
         if self.nodes:
-            remove_witnesses(self.nodes[0].system_identifier)
+            remove_boot_states(self.nodes[0].system_identifier)
 
     def run_command(self, command: str, *arguments: object,
                     check: bool = True) -> subprocess.CompletedProcess[str]:

@@ -74,7 +74,7 @@ class Experiment:
             create_directory("walshift-clients-", self._clients.directory))
         self._stack.callback(self._kill_clients)
         self._wall_offsets = self._stack.enter_context(monitor_wall_offset())
-        self._stack.push(self._save_evidence)
+        self._stack.push(self._save_artifacts)
         return self
 
     def __exit__(self, *exception: Any) -> None:
@@ -172,7 +172,7 @@ class Experiment:
         return [dataclasses.replace(consumer.stream, max_wall_offset=max_offset)
                 for consumer in self.consumers]
 
-    def _save_evidence(self, _type: object, error: BaseException | None, _stack: object) -> None:
+    def _save_artifacts(self, _type: object, error: BaseException | None, _stack: object) -> None:
         """Adds the checker's inputs that exist only in memory to the files that are kept."""
         if not isinstance(error, Violation):
             return

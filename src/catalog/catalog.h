@@ -236,8 +236,9 @@ const Table* find_published_table(const Catalog& catalog, const Publication& pub
 
 inline const Table* find_published_table(const Catalog& catalog, const Publication& publication,
                                          const Table& table) {
-  return find_published_table(catalog, publication, table,
-                              [&](const Table& each) { return publication.includes_table(each); });
+  return find_published_table(catalog, publication, table, [&](const Table& ancestor) {
+    return publication.includes_table(ancestor);
+  });
 }
 
 enum class RowOperation { kUpdate, kDelete };

@@ -7,20 +7,20 @@
 
 namespace walshift::consensus {
 
-Consensus::Consensus(Configuration configuration, Environment& environment, Witness& witness,
-                     DurableState state, Lsn commit_lsn, TimePoint now)
+Consensus::Consensus(Configuration configuration, Environment& environment,
+                     BootScopedState& boot_state, DurableState state, Lsn commit_lsn, TimePoint now)
     : configuration_(std::move(configuration)),
       environment_(environment),
-      witness_(witness),
+      boot_state_(boot_state),
       random_(configuration_.random_seed),
       state_(state),
       saved_state_(state),
-      disk_(configuration_, environment, witness, state_, cluster_, now),
+      disk_(configuration_, environment, boot_state, state_, cluster_, now),
       commit_lsn_(commit_lsn),
       timer_deadline_(now),
       priority_claim_(now) {
   WALSHIFT_CHECK(configuration_.election_timeout >= get_lease_duration());
-  compare_disk_with_witness();
+  compare_disk_with_boot_state();
   if (state_.has_unrelated_log) {
     stop_for_unrelated_log();
   }
@@ -36,7 +36,7 @@ void Consensus::handle_message(NodeId sender_id, const Message& message, TimePoi
   expire_save_deferral(now);
   if (const auto* probe = std::get_if<Probe>(&message);
       probe != nullptr && state_.has_unrelated_log) {
-    // Members without a Witness wait for every voter. This is the reply of an empty disk.
+    // Members without a BootScopedState wait for every voter. This is the reply of an empty disk.
     send_message(sender_id, ProbeReply{.probe_sent_at = probe->sent_at,
                                        .term = 1,
                                        .is_recovering = true,
@@ -116,7 +116,7 @@ void Consensus::handle_timer(TimePoint now) {
 
 void Consensus::advance_commit_lsn(Lsn commit_lsn) {
   if (commit_lsn > commit_lsn_) {
-    witness_.commit_lsn = commit_lsn_ = commit_lsn;
+    boot_state_.commit_lsn = commit_lsn_ = commit_lsn;
     environment_.publish_commit_lsn(commit_lsn);
   }
 }
@@ -137,8 +137,8 @@ void Consensus::save_state() {
     environment_.save_state(state_);
     saved_state_ = state_;
   }
-  witness_.term = state_.term;
-  witness_.voted_for = state_.voted_for;
+  boot_state_.term = state_.term;
+  boot_state_.voted_for = state_.voted_for;
 }
 
 // Saving here makes every promise durable before it leaves, with one sync for a term and its vote.

@@ -5,6 +5,7 @@
 #include <random>
 #include <vector>
 
+#include "consensus/boot_scoped_state.h"
 #include "consensus/degradation_policy.h"
 #include "consensus/disk_verifier.h"
 #include "consensus/fitness_monitor.h"
@@ -15,7 +16,6 @@
 #include "consensus/quorum.h"
 #include "consensus/resignation_policy.h"
 #include "consensus/topology.h"
-#include "consensus/witness.h"
 
 namespace walshift::consensus {
 
@@ -30,8 +30,9 @@ inline constexpr uint64_t kMinBacklogSize = uint64_t{256} << 10;
 // after the event occurred. Not thread-safe.
 class Consensus {
  public:
-  // `environment` and `witness` must outlive the Consensus. `commit_lsn` is known to be committed.
-  Consensus(Configuration configuration, Environment& environment, Witness& witness,
+  // `environment` and `boot_state` must outlive the Consensus. `commit_lsn` is known to be
+  // committed.
+  Consensus(Configuration configuration, Environment& environment, BootScopedState& boot_state,
             DurableState state, Lsn commit_lsn, TimePoint now);
 
   // Throws 08P01, with no effect, for an invalid message.
@@ -202,8 +203,8 @@ class Consensus {
   // recovery.cc
   void process_message(MemberState& sender, const Probe& probe, TimePoint now);
   void process_message(MemberState& sender, const ProbeReply& reply, TimePoint now);
-  void compare_disk_with_witness();
-  bool has_trusted_disk() const { return witness_.is_complete && !is_removed_; }
+  void compare_disk_with_boot_state();
+  bool has_trusted_disk() const { return boot_state_.is_complete && !is_removed_; }
   void try_become_voter(TimePoint now);
 
   // history_loss.cc
@@ -264,7 +265,7 @@ class Consensus {
 
   const Configuration configuration_;
   Environment& environment_;
-  Witness& witness_;
+  BootScopedState& boot_state_;
   ClusterView cluster_{configuration_, environment_};
   std::minstd_rand random_;
 
@@ -276,7 +277,7 @@ class Consensus {
   std::optional<TimePoint> saving_deferred_until_;  // See defer_saving_if_degraded.
   NodeId primary_id_ = kNoNode;
   Member followed_primary_;
-  HistoryChecker history_{environment_, witness_};
+  HistoryChecker history_{environment_, boot_state_};
   Lsn commit_lsn_;
   Lsn catch_up_lsn_ = kInvalidLsn;
   // The next heartbeat on a primary, the next pre-vote on another voter, else the next probe.

@@ -82,10 +82,10 @@ void DegradationPolicy::compare_syncs(Lsn commit_lsn, TimePoint now) {
     const bool is_peer_late = progress.acknowledgment.flush_position.lsn < previous.insert_lsn;
     progress.late_sync_at = is_peer_late ? now : progress.late_sync_at;
     const int weight = is_late && !is_peer_late ? 1 : -4;
-    progress.sync_advantage =
-        std::clamp<Duration>(progress.sync_advantage + weight * configuration_.heartbeat_interval,
-                             0s, configuration_.get_stall_timeout());
-    has_faster_peer |= progress.sync_advantage == configuration_.get_stall_timeout();
+    progress.faster_sync_duration = std::clamp<Duration>(
+        progress.faster_sync_duration + weight * configuration_.heartbeat_interval, 0s,
+        configuration_.get_stall_timeout());
+    has_faster_peer |= progress.faster_sync_duration == configuration_.get_stall_timeout();
   }
   // The write of one large record is not a slow sync.
   are_syncs_slow_ = has_faster_peer && (are_syncs_slow_ || flush_lsn > previous.flush_lsn);
@@ -191,7 +191,7 @@ bool DegradationPolicy::is_better_primary(const MemberState& peer, Lsn commit_ls
     case Degradation::kWriteStall:
       return has_usable_disk && report.flush_position.lsn > sync_sample_.flush_lsn;
     case Degradation::kSlowSyncs:
-      return has_usable_disk && progress.sync_advantage == configuration_.get_stall_timeout();
+      return has_usable_disk && progress.faster_sync_duration == configuration_.get_stall_timeout();
     case Degradation::kFullDisk:
       return has_usable_disk;
     case Degradation::kLossyLinks:

@@ -57,15 +57,15 @@ void DiskVerifier::mark_disk_outdated(std::string_view cause) {
   recovery_cause_ = cause;
   state_.is_recovering = true;
   state_.is_primary_forced = false;
-  witness_.is_complete = false;
+  boot_state_.is_complete = false;
   stop_voting();
 }
 
 // Committed WAL is never truncated, so a shorter log means an older disk. A node that has caught
 // up since it started has everything, unless its machine has resumed from a memory snapshot. It
 // ignores a report that may stem from another history than its own.
-bool DiskVerifier::is_rollback_evident(NodeId sender_id, const ProbeReply& reply, NodeId primary_id,
-                                       bool has_caught_up) const {
+bool DiskVerifier::is_rollback_detected(NodeId sender_id, const ProbeReply& reply,
+                                        NodeId primary_id, bool has_caught_up) const {
   const wal::LogPosition end = environment_.get_flush_position();
   if (!has_caught_up) {
     return reply.highest_durable_lsn > end.lsn;
@@ -82,7 +82,7 @@ bool DiskVerifier::is_rollback_evident(NodeId sender_id, const ProbeReply& reply
 }
 
 void DiskVerifier::set_recovery_target(Lsn primary_end_lsn) {
-  if (witness_.is_complete || recovery_target_lsn_) {
+  if (boot_state_.is_complete || recovery_target_lsn_) {
     return;
   }
   const bool intersects_every_election =
@@ -95,7 +95,7 @@ void DiskVerifier::set_recovery_target(Lsn primary_end_lsn) {
 }
 
 bool DiskVerifier::is_disk_verified() const {
-  if (witness_.is_complete) {
+  if (boot_state_.is_complete) {
     return forced_term_ == state_.term ||
            cluster_.has_quorum(cluster_.get_announced_membership(), Quorum::kElection,
                                &MemberState::has_replied);
@@ -109,11 +109,12 @@ bool DiskVerifier::is_disk_verified() const {
 }
 
 // Returns the configured members that were added after every known membership and have not replied.
-// Without a Witness, they may be all that shows that the disk is a copy from before their addition.
+// Without a BootScopedState, they may be all that shows that the disk is a copy from before their
+// addition.
 std::vector<Member> DiskVerifier::list_unconfirmed_members() const {
   std::vector<Member> members = configuration_.initial_members;
   std::erase_if(members, [&](const Member& member) {
-    return witness_.is_complete || member.id <= cluster_.get_announced_membership().highest_id ||
+    return boot_state_.is_complete || member.id <= cluster_.get_announced_membership().highest_id ||
            cluster_.get_states().at(member.id).has_replied;
   });
   return members;
@@ -124,9 +125,9 @@ void DiskVerifier::become_voter() {
   is_provisional_voter_ = false;
   state_.is_recovering = false;
   recovery_target_lsn_.reset();
-  witness_.flush_position = environment_.get_flush_position();
+  boot_state_.flush_position = environment_.get_flush_position();
   std::atomic_signal_fence(std::memory_order_release);
-  witness_.is_complete = true;
+  boot_state_.is_complete = true;
 }
 
 // Each commit that this disk may have forgotten is also in the log of another voter, and so in
@@ -143,7 +144,7 @@ bool DiskVerifier::can_vote_for(wal::LogPosition log_end) const {
 }
 
 std::optional<DiskWait> DiskVerifier::find_disk_wait() const {
-  if (witness_.is_complete || recovery_target_lsn_ ||
+  if (boot_state_.is_complete || recovery_target_lsn_ ||
       environment_.get_insert_position().term == 0 ||
       !cluster_.has_quorum(cluster_.get_announced_membership(), Quorum::kElection,
                            &MemberState::is_connected)) {

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "consensus/boot_scoped_state.h"
 #include "consensus/cluster_view.h"
-#include "consensus/witness.h"
 
 namespace walshift::consensus {
 
@@ -17,11 +17,12 @@ struct DiskWait {
 class DiskVerifier {
  public:
   // The references must outlive the verifier. The caller saves the changes of `state`.
-  DiskVerifier(const Configuration& configuration, const Environment& environment, Witness& witness,
-               DurableState& state, ClusterView& cluster, TimePoint now)
+  DiskVerifier(const Configuration& configuration, const Environment& environment,
+               BootScopedState& boot_state, DurableState& state, ClusterView& cluster,
+               TimePoint now)
       : configuration_(configuration),
         environment_(environment),
-        witness_(witness),
+        boot_state_(boot_state),
         state_(state),
         cluster_(cluster),
         started_at_(now) {}
@@ -33,8 +34,8 @@ class DiskVerifier {
   bool can_vote_for(wal::LogPosition log_end) const;
   std::vector<Member> list_unconfirmed_members() const;
   std::optional<DiskWait> find_disk_wait() const;
-  bool is_rollback_evident(NodeId sender_id, const ProbeReply& reply, NodeId primary_id,
-                           bool has_caught_up) const;
+  bool is_rollback_detected(NodeId sender_id, const ProbeReply& reply, NodeId primary_id,
+                            bool has_caught_up) const;
 
   void record_reply(MemberState& sender, const ProbeReply& reply);
   void set_recovery_target(Lsn primary_end_lsn);
@@ -54,7 +55,7 @@ class DiskVerifier {
 
   const Configuration& configuration_;
   const Environment& environment_;
-  Witness& witness_;
+  BootScopedState& boot_state_;
   DurableState& state_;
   ClusterView& cluster_;
   TimePoint started_at_;  // Or when the node found that it has resumed from a snapshot.

@@ -88,7 +88,7 @@ void Consensus::count_votes(TimePoint now) {
     return peer.pre_vote_requested_at >= std::max(oldest_valid_time, *pre_vote_started_at_);
   };
   // The first election waits until every member has seen that the cluster is new. A member can
-  // lack its Witness, so after a restart of all nodes its disk may be older unnoticed;
+  // lack its BootScopedState, so after a restart of all nodes its disk may be older unnoticed;
   // waiting a while for unanimity lets the node with the newest log win.
   const bool needs_unanimity =
       state_.term == 0 || (catch_up_lsn_ == kInvalidLsn &&

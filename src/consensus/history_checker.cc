@@ -46,10 +46,10 @@ std::optional<HistoryConflict> HistoryChecker::find_conflict(Lsn common_end_lsn,
   // a reboot commit_lsn can be lower than it was.
   const auto next_entry =
       std::ranges::upper_bound(history.get_entries(), end.term, {}, &wal::TermHistory::Entry::term);
-  if (common_end_lsn < witness_.inherited_end_lsn && next_entry != history.get_entries().end() &&
+  if (common_end_lsn < boot_state_.inherited_end_lsn && next_entry != history.get_entries().end() &&
       get_history_epoch(next_entry->term) >
           get_history_epoch(history.get_term_at(common_end_lsn))) {
-    return HistoryConflict{kPossiblyCommitted, common_end_lsn, witness_.inherited_end_lsn};
+    return HistoryConflict{kPossiblyCommitted, common_end_lsn, boot_state_.inherited_end_lsn};
   }
   if (environment_.is_inside_record(common_end_lsn)) {
     return HistoryConflict{kUnrelated, kInvalidLsn, end.lsn};

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "consensus/boot_scoped_state.h"
 #include "consensus/environment.h"
-#include "consensus/witness.h"
 
 namespace walshift::consensus {
 
@@ -24,9 +24,9 @@ struct HistoryConflict {
 class HistoryChecker {
  public:
   // The arguments must outlive the checker.
-  HistoryChecker(const Environment& environment, const Witness& witness)
+  HistoryChecker(const Environment& environment, const BootScopedState& boot_state)
       : environment_(environment),
-        witness_(witness),
+        boot_state_(boot_state),
         initial_log_end_(environment.get_flush_position()) {}
 
   const wal::TermHistory& get_primary_history() const { return primary_history_; }
@@ -48,7 +48,7 @@ class HistoryChecker {
 
  private:
   const Environment& environment_;
-  const Witness& witness_;
+  const BootScopedState& boot_state_;
   // While a primary is known, the local log is a prefix of the log with this history. During a
   // conflict, it is the history that the node refuses.
   wal::TermHistory primary_history_;

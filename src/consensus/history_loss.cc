@@ -91,7 +91,7 @@ void Consensus::enter_conflict(const HistoryConflict& conflict) {
 void Consensus::report_log_mismatch() {
   history_.set_mismatched_term(state_.term);
   if (catch_up_lsn_ != kInvalidLsn) {
-    witness_.mismatched_term = state_.term;
+    boot_state_.mismatched_term = state_.term;
   }
   primary_id_ = kNoNode;
 }

@@ -50,7 +50,7 @@ struct MemberState {
     // that a pause of the primary demotes nobody.
     Duration absence_duration{};
     TimePoint late_sync_at = kNever;  // When it was last more than one heartbeat interval behind.
-    Duration sync_advantage{};        // For how long it has synced much faster than the primary.
+    Duration faster_sync_duration{};  // For how long it has synced much faster than the primary.
   } progress;
 
   bool is_responsive_voter(TimePoint since) const {

@@ -37,9 +37,10 @@ struct ProbeReply {
   bool is_recovering = false;
   Lsn highest_durable_lsn = kInvalidLsn;  // Committed WAL that the recipient once had on disk.
   bool is_forced_primary = false;
-  Membership membership;             // The newest one that the sender has heard of.
-  EpochReport epoch_report;          // About the recipient.
-  bool has_unverified_disk = false;  // It may be an older copy, because the Witness is incomplete.
+  Membership membership;     // The newest one that the sender has heard of.
+  EpochReport epoch_report;  // About the recipient.
+  bool has_unverified_disk =
+      false;  // It may be an older copy, because the BootScopedState is incomplete.
 
   auto get_fields() {
     return std::tie(probe_sent_at, term, is_recovering, highest_durable_lsn, is_forced_primary,

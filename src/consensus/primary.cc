@@ -140,9 +140,9 @@ void Consensus::process_message(MemberState& sender, const Acknowledgment& ackno
 }
 
 void Consensus::evaluate_quorum(TimePoint now) {
-  witness_.flush_position = environment_.get_flush_position();
+  boot_state_.flush_position = environment_.get_flush_position();
   cluster_.get_member(configuration_.node_id).progress.acknowledgment = {
-      state_.term, now, witness_.flush_position, kNoNode, true};
+      state_.term, now, boot_state_.flush_position, kNoNode, true};
 
   const Lsn quorum_lsn =
       find_quorum_value(cluster_.get_logged_membership(), Quorum::kCommit, [&](NodeId id) {

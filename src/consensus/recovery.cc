@@ -1,42 +1,43 @@
 // Decides when a node that has started may vote and acknowledge. Raft assumes that disks never
-// forget; an empty or restored disk does, so each node first checks its own against its Witness
-// and its peers.
+// forget; an empty or restored disk does, so each node first checks its own against its
+// BootScopedState and its peers.
 
 #include "consensus/consensus.h"
 
 namespace walshift::consensus {
 
-void Consensus::compare_disk_with_witness() {
+void Consensus::compare_disk_with_boot_state() {
   const wal::LogPosition flush_position = environment_.get_flush_position();
   if (state_.term == 0 && flush_position.term == 0) {
-    witness_ = {};  // An empty disk recovers anyway, or belongs to a cluster that is created again.
+    boot_state_ =
+        {};  // An empty disk recovers anyway, or belongs to a cluster that is created again.
   }
-  history_.set_mismatched_term(std::exchange(witness_.mismatched_term, 0));
-  const bool has_lost_vote = state_.term < witness_.term ||
-                             (state_.term == witness_.term && witness_.voted_for != kNoNode &&
-                              state_.voted_for != witness_.voted_for);
+  history_.set_mismatched_term(std::exchange(boot_state_.mismatched_term, 0));
+  const bool has_lost_vote = state_.term < boot_state_.term ||
+                             (state_.term == boot_state_.term && boot_state_.voted_for != kNoNode &&
+                              state_.voted_for != boot_state_.voted_for);
   // The only voter has promised no vote to anybody, so it can do without a lost vote file.
   if (cluster_.is_only_voter() && state_.term <= 1 && state_.voted_for == kNoNode &&
       flush_position.term > 0) {
     state_.is_recovering = false;
   }
-  const bool is_newly_forced = state_.is_primary_forced && state_.term > witness_.term;
-  if (!is_newly_forced &&
-      (flush_position < witness_.flush_position || (has_lost_vote && !cluster_.is_only_voter()))) {
+  const bool is_newly_forced = state_.is_primary_forced && state_.term > boot_state_.term;
+  if (!is_newly_forced && (flush_position < boot_state_.flush_position ||
+                           (has_lost_vote && !cluster_.is_only_voter()))) {
     disk_.mark_disk_outdated(
         "it lacks WAL or a vote that this node confirmed since the machine booted");
   }
-  if (const Term term = std::max(flush_position.term, witness_.term); term > state_.term) {
+  if (const Term term = std::max(flush_position.term, boot_state_.term); term > state_.term) {
     state_.term = term;
     state_.voted_for = kNoNode;
   }
-  witness_.is_complete &= !state_.is_recovering && !state_.is_primary_forced;
-  if (witness_.is_complete) {
-    advance_commit_lsn(std::min(witness_.commit_lsn, flush_position.lsn));
+  boot_state_.is_complete &= !state_.is_recovering && !state_.is_primary_forced;
+  if (boot_state_.is_complete) {
+    advance_commit_lsn(std::min(boot_state_.commit_lsn, flush_position.lsn));
   } else {
-    witness_.inherited_end_lsn = flush_position.lsn;
+    boot_state_.inherited_end_lsn = flush_position.lsn;
   }
-  witness_.commit_lsn = commit_lsn_;
+  boot_state_.commit_lsn = commit_lsn_;
 }
 
 void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoint /*now*/) {
@@ -47,7 +48,7 @@ void Consensus::process_message(MemberState& sender, const Probe& probe, TimePoi
           : cluster_.get_announced_membership();
   send_message(sender.id, ProbeReply{probe.sent_at, state_.term, state_.is_recovering,
                                      sender.highest_durable_lsn, is_forced_primary_, membership,
-                                     sender.epoch_report, !witness_.is_complete});
+                                     sender.epoch_report, !boot_state_.is_complete});
 }
 
 void Consensus::process_message(MemberState& sender, const ProbeReply& reply, TimePoint now) {
@@ -61,7 +62,7 @@ void Consensus::process_message(MemberState& sender, const ProbeReply& reply, Ti
   }
   cluster_.observe_membership(reply.membership, primary_id_ != kNoNode);
   if (!is_forced_primary_ && !state_.is_recovering &&
-      disk_.is_rollback_evident(sender.id, reply, primary_id_, catch_up_lsn_ != kInvalidLsn)) {
+      disk_.is_rollback_detected(sender.id, reply, primary_id_, catch_up_lsn_ != kInvalidLsn)) {
     step_down(now);
     if (catch_up_lsn_ != kInvalidLsn) {
       disk_.restart_verification(now);

@@ -79,11 +79,11 @@ bool Consensus::try_follow_primary(NodeId primary_id, const Heartbeat& heartbeat
   followed_primary_ = {primary_id, heartbeat.primary_name, heartbeat.primary_address};
   if (common_end_lsn < end_lsn) {
     save_state();
-    witness_.flush_position =
-        std::min(witness_.flush_position,
+    boot_state_.flush_position =
+        std::min(boot_state_.flush_position,
                  {history_.get_primary_history().get_term_at(common_end_lsn), common_end_lsn});
     environment_.truncate_log(common_end_lsn);
-    witness_.inherited_end_lsn = std::min(witness_.inherited_end_lsn, common_end_lsn);
+    boot_state_.inherited_end_lsn = std::min(boot_state_.inherited_end_lsn, common_end_lsn);
     cluster_.load_membership();
   }
   return true;
@@ -108,10 +108,10 @@ void Consensus::process_message(MemberState& sender, const Resignation& resignat
 }
 
 void Consensus::send_acknowledgment() {
-  witness_.flush_position = environment_.get_flush_position();
+  boot_state_.flush_position = environment_.get_flush_position();
   send_message(
       primary_id_,
-      Acknowledgment{state_.term, heartbeat_sent_at_, witness_.flush_position, get_source_id(),
+      Acknowledgment{state_.term, heartbeat_sent_at_, boot_state_.flush_position, get_source_id(),
                      disk_.is_voter(), environment_.get_replay_progress().applied_lsn,
                      degradation_policy_.has_slow_reads(), environment_.is_disk_full(),
                      fitness_.has_lossy_primary_link(), fitness_.has_lossless_links(),

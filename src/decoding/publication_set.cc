@@ -15,8 +15,8 @@ void PublicationSet::add_publication(const catalog::Publication& publication) {
 const catalog::Table* PublicationSet::Member::find_published_table(
     const catalog::Catalog& catalog, const catalog::Table& table) const {
   return catalog::find_published_table(
-      catalog, *publication, table, [&](const catalog::Table& each) {
-        return publication->includes_schema(each.schema_oid) || entries.contains(each.oid);
+      catalog, *publication, table, [&](const catalog::Table& ancestor) {
+        return publication->includes_schema(ancestor.schema_oid) || entries.contains(ancestor.oid);
       });
 }
 

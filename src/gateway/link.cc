@@ -63,7 +63,7 @@ void Link::run(protocol::Connection& connection, const Callbacks& callbacks) {
     const bool is_flushed = connection.try_flush();
     is_sending_ = !is_flushed;
     if (callbacks.accept_stream && connection.get_unsent_size() > kMaxUnsentSize) {
-      connection.flush(now + kSilenceTimeout);
+      connection.flush(now + kIdleTimeout);
     }
 
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);

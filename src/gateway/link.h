@@ -20,7 +20,7 @@ class Link : public std::enable_shared_from_this<Link> {
  public:
   // Each end sends a status at least this often, so that the other can detect silence.
   static constexpr Duration kStatusInterval = 250ms;
-  static constexpr Duration kSilenceTimeout = 10s;
+  static constexpr Duration kIdleTimeout = 10s;
 
   struct Callbacks {
     // Null at the end that opens the streams.
@@ -90,7 +90,7 @@ class Link : public std::enable_shared_from_this<Link> {
   const runtime::Address peer_address_;
   const FormatVersion version_;
   const std::shared_ptr<runtime::Task> task_ = runtime::Task::get_current().shared_from_this();
-  std::atomic<Duration> idle_timeout_ = kSilenceTimeout;
+  std::atomic<Duration> idle_timeout_ = kIdleTimeout;
   std::atomic<TimePoint> input_time_ = get_monotonic_time();  // Of the last frame.
   std::atomic<bool> is_status_requested_ = true;
 

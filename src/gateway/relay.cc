@@ -159,7 +159,7 @@ bool Relay::relay_bytes() {
     task_->check_interrupts(runtime::Interrupts::kFatalOnly);
     take_cancel_request();
     if (stream_ && !receive_output()) {
-      client_.flush(make_deadline(Link::kSilenceTimeout));
+      client_.flush(make_deadline(Link::kIdleTimeout));
       return false;
     }
     if (is_between_transactions()) {
@@ -330,8 +330,10 @@ void Relay::detach() {
                             "the connection to the primary was lost during a request that cannot "
                             "be repeated")
                     : Error(sql_state::kAdminShutdown,
-                            "terminating connection because its primary is gone and its state "
-                            "cannot move"));
+                            "terminating connection because the connection to the primary was "
+                            "lost, and the session cannot be resumed: {}",
+                            point_.is_pinned ? "it has state that exists only on that node"
+                                             : "its last request cannot be repeated"));
   }
   stream_ = nullptr;
   is_probing_ = false;

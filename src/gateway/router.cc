@@ -235,7 +235,7 @@ void Router::select_primary_unlocked() {
     }
     if (!primary_ || is_primary(*route)) {
       route->superseded_time = kNoDeadline;
-      route->link->set_idle_timeout(Link::kSilenceTimeout);
+      route->link->set_idle_timeout(Link::kIdleTimeout);
     } else if (route->superseded_time.load() == kNoDeadline) {
       route->superseded_time = get_monotonic_time();
       // A session with a partial result stays until its link fails.
@@ -292,7 +292,7 @@ void Router::send_cancel_request(const protocol::CancelRequest& request) const {
   // A client may send its next statement as soon as the connection of its request has closed.
   runtime::Task::get_current().wait_until(
       [&] { return std::ranges::all_of(streams, &LinkStream::is_closed_by_peer); },
-      make_deadline(2 * Link::kSilenceTimeout));
+      make_deadline(2 * Link::kIdleTimeout));
 }
 
 bool Router::send_rollback_request(const protocol::RollbackRequest& request,

@@ -367,7 +367,7 @@ void Node::start_repair() {
   }
 }
 
-void Node::checkpoint() {
+void Node::run_checkpoint() {
   slot_service_.prepare_checkpoint();
   runtime::run_blocking([this] { checkpointer_->take_checkpoint(); });
 }

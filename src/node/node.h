@@ -112,7 +112,7 @@ class Node final : private replication::Listener {
   void start_repair();
 
   // The CHECKPOINT statement. Blocks the calling task.
-  void checkpoint();
+  void run_checkpoint();
   uint64_t get_checkpoint_count() const { return checkpointer_->get_checkpoint_count(); }
 
   // Call both after start.

@@ -30,7 +30,7 @@ Replayer::Replayer(const Checkpoint& checkpoint, wal::Wal& wal,
       slot_service_(slot_service),
       start_lsn_(checkpoint.redo_lsn),
       is_rich_(checkpoint.is_rich) {
-  database_.publish(checkpoint.redo_lsn);
+  database_.publish_snapshot(checkpoint.redo_lsn);
   worker_.emplace("replay", [this, redo_lsn = checkpoint.redo_lsn] {
     runtime::request_short_time_slice();
     const absl::Cleanup unlocker = [this] { control_record_lock_ = {}; };
@@ -138,19 +138,19 @@ void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
       database_.apply_record(record);
       if (record.end_lsn == limit_lsn ||
           record.end_lsn - database_.get_applied_watermark().get_lsn() >= kMaxUnpublishedSize) {
-        database_.publish(record.end_lsn);
+        database_.publish_snapshot(record.end_lsn);
       }
       return;
     case kLeanBegin:
     case kRichBegin:
       lock_slot_state(record);
       slot_service_.begin_chunked_transaction(record.start_lsn);
-      return database_.publish(record.end_lsn);
+      return database_.publish_snapshot(record.end_lsn);
     case kCommit:
     case kAbort:
       lock_slot_state(record);
       database_.apply_record(record);
-      database_.publish(record.end_lsn);
+      database_.publish_snapshot(record.end_lsn);
       return slot_service_.end_chunked_transaction(
           wal::split_chunked_payload(record.payload).begin_lsn);
     case kTermStart:
@@ -175,10 +175,10 @@ void Replayer::apply_record(const wal::Record& record, Lsn limit_lsn) {
       lock_slot_state(record);
       return slot_service_.apply_record(record);
     case kMembership:
-      return database_.publish(record.end_lsn);  // It took effect when it was appended.
+      return database_.publish_snapshot(record.end_lsn);  // It took effect when it was appended.
     case kTime:
       time_record_lsn_ = record.end_lsn;
-      return database_.publish(record.end_lsn);
+      return database_.publish_snapshot(record.end_lsn);
   }
 }
 

@@ -100,7 +100,7 @@ void SlotService::apply_record(const wal::Record& record) {
   applying_lsn_ = record.end_lsn;
   lock.unlock();
   // A slot that starts at this record takes the snapshot at exactly its end.
-  database_.publish(record.end_lsn);
+  database_.publish_snapshot(record.end_lsn);
   lock.lock();
   applying_lsn_ = kMaxLsn;
   event_snapshot_ = database_.get_snapshot();

@@ -6,6 +6,7 @@
 #include "common/crypto.h"
 #include "common/log.h"
 #include "common/mutex.h"
+#include "replication/boot_state_file.h"
 #include "replication/commit_file.h"
 #include "replication/failure_log.h"
 #include "replication/local_environment.h"
@@ -16,7 +17,6 @@
 #include "replication/problem_detector.h"
 #include "replication/receiver.h"
 #include "replication/seed_server.h"
-#include "replication/witness_file.h"
 #include "runtime/time_slice.h"
 
 namespace walshift::replication {
@@ -47,10 +47,10 @@ class Replicator::Implementation final : public LocalEnvironment {
         address_verifier_(loop_, options_, incarnation_),
         acceptor_(loop_, configured_address_, options_, incarnation_, address_verifier_,
                   std::bind_front(&Implementation::serve_channel, this)),
-        witness_file_(options_, wal),
-        consensus_(make_configuration(options_, incarnation_), *this, witness_file_.get_witness(),
-                   load_durable_state(commit_file_), commit_watermark_.get_lsn(),
-                   get_monotonic_time()),
+        boot_state_file_(options_, wal),
+        consensus_(make_configuration(options_, incarnation_), *this,
+                   boot_state_file_.get_boot_state(), load_durable_state(commit_file_),
+                   commit_watermark_.get_lsn(), get_monotonic_time()),
         network_(loop_, options_, incarnation_,
                  {std::bind_front(&Implementation::handle_connection_change, this),
                   std::bind_front(&Implementation::handle_control_frame, this)}),
@@ -276,7 +276,7 @@ class Replicator::Implementation final : public LocalEnvironment {
     }
     if (consensus_.is_removed() && !std::exchange(is_removed_, true)) {
       log_warning("this node has been removed from the cluster");
-      WitnessFile::remove_file(options_);
+      BootStateFile::remove_file(options_);
       options_.on_removed();
     }
     if (const std::string_view cause = consensus_.get_stall_cause();
@@ -457,7 +457,7 @@ class Replicator::Implementation final : public LocalEnvironment {
   runtime::EventLoop loop_{"replication"};
   AddressVerifier address_verifier_;
   PeerAcceptor acceptor_;
-  WitnessFile witness_file_;
+  BootStateFile boot_state_file_;
   consensus::Consensus consensus_;
   PeerNetwork network_;
   Receiver receiver_;

@@ -22,12 +22,12 @@ class IoPool {
   void submit(std::function<void()> function) {
     IoJob job{std::move(function), Task::get_current().get_effective_class()};
     UniqueLock lock(mutex_);
-    Lane& lane = get_lane(job.workload_class);
-    if (lane.active_count == kMaxActiveCount) {
-      lane.waiting_jobs.push_back(std::move(job));
+    Partition& partition = get_partition(job.workload_class);
+    if (partition.active_count == kMaxActiveCount) {
+      partition.waiting_jobs.push_back(std::move(job));
       return;
     }
-    ++lane.active_count;
+    ++partition.active_count;
     jobs_.push_back(std::move(job));
     if (!idle_tasks_.empty()) {
       // The thread that ran last has warm caches, and the others can time out.
@@ -51,22 +51,22 @@ class IoPool {
     WorkloadClass workload_class = WorkloadClass::kTransaction;
   };
 
-  struct Lane {
+  struct Partition {
     size_t active_count = 0;  // Its jobs that run or are in jobs_.
     std::deque<IoJob> waiting_jobs;
   };
 
-  Lane& get_lane(WorkloadClass workload_class) REQUIRES(mutex_) {
-    return lanes_[workload_class == WorkloadClass::kTransaction ? 0 : 1];
+  Partition& get_partition(WorkloadClass workload_class) REQUIRES(mutex_) {
+    return partitions_[workload_class == WorkloadClass::kTransaction ? 0 : 1];
   }
 
   void end_job(WorkloadClass workload_class) REQUIRES(mutex_) {
-    Lane& lane = get_lane(workload_class);
-    if (lane.waiting_jobs.empty()) {
-      --lane.active_count;
+    Partition& partition = get_partition(workload_class);
+    if (partition.waiting_jobs.empty()) {
+      --partition.active_count;
     } else {
-      jobs_.push_back(std::move(lane.waiting_jobs.front()));
-      lane.waiting_jobs.pop_front();
+      jobs_.push_back(std::move(partition.waiting_jobs.front()));
+      partition.waiting_jobs.pop_front();
     }
   }
 
@@ -126,7 +126,7 @@ class IoPool {
   // No system call runs under it: one wakeup at a time would limit the rate of disk reads.
   AdaptiveMutex mutex_;
   std::deque<IoJob> jobs_ GUARDED_BY(mutex_);
-  std::array<Lane, 2> lanes_ GUARDED_BY(mutex_);
+  std::array<Partition, 2> partitions_ GUARDED_BY(mutex_);
   std::vector<std::shared_ptr<Task>> idle_tasks_ GUARDED_BY(mutex_);
   size_t thread_count_ GUARDED_BY(mutex_) = 0;
   std::atomic<size_t> running_count_ = 0;  // Without the threads whose start may still fail.

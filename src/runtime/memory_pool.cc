@@ -26,83 +26,83 @@ void wake_first_task(const std::deque<Task*>& tasks) {
 class MemoryPool::Grant {
  public:
   // The caller holds the mutex of `pool`.
-  Grant(MemoryPool& pool, Lane& lane, size_t pool_size, MemoryReservation borrowed)
-      : pool_(pool), lane_(lane), pool_size_(pool_size), borrowed_(std::move(borrowed)) {
-    lane_.used_size += pool_size_;
-    ++lane_.grant_count;
+  Grant(MemoryPool& pool, Partition& partition, size_t pool_size, MemoryReservation borrowed)
+      : pool_(pool), partition_(partition), pool_size_(pool_size), borrowed_(std::move(borrowed)) {
+    partition_.used_size += pool_size_;
+    ++partition_.grant_count;
   }
 
   ~Grant() {
     borrowed_.release_all();
     const LockGuard lock(pool_.mutex_);
-    lane_.used_size -= pool_size_;
-    --lane_.grant_count;
-    lane_.release_time = get_monotonic_time();
-    wake_first_task(lane_.waiters);
+    partition_.used_size -= pool_size_;
+    --partition_.grant_count;
+    partition_.release_time = get_monotonic_time();
+    wake_first_task(partition_.waiters);
   }
 
  private:
   MemoryPool& pool_;
-  Lane& lane_;
+  Partition& partition_;
   size_t pool_size_;
   MemoryReservation borrowed_;
 };
 
 size_t MemoryPool::get_capacity() { return std::max(get_memory_budget() / 32, kMinCapacity); }
 
-MemoryPool::GrantPtr MemoryPool::try_grant_unlocked(Lane& lane, size_t size,
+MemoryPool::GrantPtr MemoryPool::try_grant_unlocked(Partition& partition, size_t size,
                                                     size_t work_memory_limit) {
-  const bool has_full_share =
-      &lane == &large_lane_ || (&lane == &lock_holder_lane_ && lane.grant_count == 0);
+  const bool has_full_share = &partition == &large_partition_ ||
+                              (&partition == &lock_holder_partition_ && partition.grant_count == 0);
   const size_t capacity = get_capacity() / (has_full_share ? 1 : 4);
   size_t pool_size = 0;
   MemoryReservation borrowed;
-  if (lane.used_size + size <= capacity) {
+  if (partition.used_size + size <= capacity) {
     pool_size = size;
   } else if (get_reserved_work_memory() + size * copy_count_ <= work_memory_limit) {
     // A reservation rounds down.
     borrowed.force_add_bytes(size * copy_count_ + MemoryReservation::kGranularity - 1);
-  } else if (lane.used_size == 0 && borrowed.try_add_bytes(size - capacity)) {
+  } else if (partition.used_size == 0 && borrowed.try_add_bytes(size - capacity)) {
     pool_size = capacity;
   } else {
     return nullptr;
   }
-  return std::make_shared<Grant>(*this, lane, pool_size, std::move(borrowed));
+  return std::make_shared<Grant>(*this, partition, pool_size, std::move(borrowed));
 }
 
 MemoryPool::GrantPtr MemoryPool::acquire_memory(const Request& request) {
   if (request.size > get_capacity() + get_work_memory_limit()) {
     throw_out_of_memory(request.size, 0);
   }
-  Lane& lane = request.size <= kMaxSmallSize ? small_lane_ : large_lane_;
+  Partition& partition = request.size <= kMaxSmallSize ? small_partition_ : large_partition_;
   Task& task = Task::get_current();
   const TimePoint start_time = get_monotonic_time();
   UniqueLock lock(mutex_);
-  lane.waiters.push_back(&task);
+  partition.waiters.push_back(&task);
   const absl::Cleanup dequeue = [&] {
-    std::erase(lane.waiters, &task);
-    wake_first_task(lane.waiters);
+    std::erase(partition.waiters, &task);
+    wake_first_task(partition.waiters);
   };
   for (TimePoint now = start_time;; now = get_monotonic_time()) {
-    const Duration stall_duration = now - std::max(start_time, lane.release_time);
+    const Duration stall_duration = now - std::max(start_time, partition.release_time);
     const bool is_stalled = stall_duration >= kPollInterval;
-    if (lane.waiters.front() == &task || is_stalled) {
+    if (partition.waiters.front() == &task || is_stalled) {
       const size_t limit = get_work_memory_limit() / (is_stalled && request.holds_locks ? 1 : 2);
-      if (GrantPtr grant = try_grant_unlocked(lane, request.size, limit)) {
+      if (GrantPtr grant = try_grant_unlocked(partition, request.size, limit)) {
         return grant;
       }
     }
     if (task.is_blocking_others()) {
       if (GrantPtr grant =
-              try_grant_unlocked(lock_holder_lane_, request.size, get_work_memory_limit())) {
+              try_grant_unlocked(lock_holder_partition_, request.size, get_work_memory_limit())) {
         return grant;
       }
     }
     if (now >= request.deadline || (request.is_optional && stall_duration >= kShortStallTimeout)) {
       return nullptr;
     }
-    if (stall_duration >= (lane.grant_count == 0 ? kShortStallTimeout : stall_timeout_)) {
-      throw_out_of_memory(request.size, lane.grant_count);
+    if (stall_duration >= (partition.grant_count == 0 ? kShortStallTimeout : stall_timeout_)) {
+      throw_out_of_memory(request.size, partition.grant_count);
     }
     task.check_interrupts(request.interrupts);
     lock.unlock();
@@ -114,7 +114,7 @@ MemoryPool::GrantPtr MemoryPool::acquire_memory(const Request& request) {
 
 bool MemoryPool::has_waiters() const {
   const LockGuard lock(mutex_);
-  return !small_lane_.waiters.empty() || !large_lane_.waiters.empty();
+  return !small_partition_.waiters.empty() || !large_partition_.waiters.empty();
 }
 
 void MemoryPool::throw_out_of_memory(size_t size, size_t grant_count) const {

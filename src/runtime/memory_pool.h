@@ -49,23 +49,24 @@ class MemoryPool {
   bool has_waiters() const;
 
  private:
-  struct Lane {
+  struct Partition {
     size_t used_size = 0;  // Without borrowed memory.
     size_t grant_count = 0;
     std::deque<Task*> waiters;
     TimePoint release_time;
   };
 
-  GrantPtr try_grant_unlocked(Lane& lane, size_t size, size_t work_memory_limit) REQUIRES(mutex_);
+  GrantPtr try_grant_unlocked(Partition& partition, size_t size, size_t work_memory_limit)
+      REQUIRES(mutex_);
   [[noreturn]] void throw_out_of_memory(size_t size, size_t grant_count) const;
 
   const char* const purpose_;
   const size_t copy_count_;
   const Duration stall_timeout_;
   mutable Mutex mutex_;
-  Lane small_lane_ GUARDED_BY(mutex_);
-  Lane large_lane_ GUARDED_BY(mutex_);
-  Lane lock_holder_lane_ GUARDED_BY(mutex_);  // Has no waiters of its own.
+  Partition small_partition_ GUARDED_BY(mutex_);
+  Partition large_partition_ GUARDED_BY(mutex_);
+  Partition lock_holder_partition_ GUARDED_BY(mutex_);  // Has no waiters of its own.
 };
 
 }  // namespace walshift::runtime

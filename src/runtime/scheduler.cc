@@ -47,7 +47,7 @@ class SCOPED_CAPABILITY Scheduler::Guard {
   Guard& operator=(const Guard&) = delete;
   ~Guard() RELEASE() { unlock(); }
 
-  void wake_sleeper(const Sleeper& sleeper) { wakeups_.add_task(sleeper.task); }
+  void wake_idle_thread(const IdleThread& idle_thread) { wakeups_.add_task(idle_thread.task); }
 
   // For the thread that is woken next.
   void select_free_core(ThreadPlacement& placement) { woken_placement_ = &placement; }
@@ -145,8 +145,8 @@ void Scheduler::stop() NO_THREAD_SAFETY_ANALYSIS {
     if (poll_state_ == PollState::kBlocked) {
       guard.interrupt_poll();
     }
-    for (const Sleeper* sleeper : sleepers_) {
-      guard.wake_sleeper(*sleeper);
+    for (const IdleThread* idle_thread : idle_threads_) {
+      guard.wake_idle_thread(*idle_thread);
     }
   }
   std::ranges::for_each(threads_, &std::thread::join);
@@ -214,7 +214,7 @@ void Scheduler::run_next_jobs(Guard& guard, Batch& batch, ThreadPlacement& place
     const ReadyJob next = jobs_.pop_job(start_time);
     ++started_job_count_;
     wake_thread_for_backlog(guard);
-    appoint_watchdog(guard);
+    select_watchdog_thread(guard);
     if (next.is_urgent) {
       return guard.run_without_mutex([&] { next.job->run_step(/*is_batched=*/false); });
     }
@@ -226,7 +226,7 @@ void Scheduler::run_next_jobs(Guard& guard, Batch& batch, ThreadPlacement& place
         end_time = get_monotonic_time();
       });
       return jobs_.charge_step(next.workload_class, start_time, end_time,
-                               threads_.size() - sleepers_.size());
+                               threads_.size() - idle_threads_.size());
     }
     fill_batch(batch, *next.job);
   }
@@ -247,10 +247,11 @@ void Scheduler::run_next_jobs(Guard& guard, Batch& batch, ThreadPlacement& place
 void Scheduler::fill_batch(Batch& batch, Job& first_job) {
   batch.slots[0].store(&first_job, std::memory_order_relaxed);
   // A poll that is already blocked would not notice a stall. A single thread keeps the jobs' order.
-  const size_t size = poll_state_ == PollState::kBlocked || max_thread_count_ == 1
-                          ? 1
-                          : std::min(Batch::kMaxSize, 1 + jobs_.get_transaction_count() /
-                                                              (threads_.size() - sleepers_.size()));
+  const size_t size =
+      poll_state_ == PollState::kBlocked || max_thread_count_ == 1
+          ? 1
+          : std::min(Batch::kMaxSize,
+                     1 + jobs_.get_transaction_count() / (threads_.size() - idle_threads_.size()));
   for (size_t index = 1; index < size; ++index) {
     Job& job = jobs_.pop_transaction();
     batch.slots[index].store(&job, std::memory_order_relaxed);
@@ -357,22 +358,22 @@ void Scheduler::poll_events(Guard& guard, ThreadPlacement& placement, TimePoint 
 }
 
 void Scheduler::sleep_until_needed(Guard& guard, ThreadPlacement& placement) {
-  Sleeper sleeper{Task::get_current().shared_from_this(), placement};
-  sleepers_.push_back(&sleeper);
+  IdleThread idle_thread{Task::get_current().shared_from_this(), placement};
+  idle_threads_.push_back(&idle_thread);
   if (watchdog_ == nullptr) {
-    watchdog_ = &sleeper;
+    watchdog_ = &idle_thread;
   }
-  while (!sleeper.is_woken && !is_stopping_) {
+  while (!idle_thread.is_woken && !is_stopping_) {
     const uint64_t initial_job_count = started_job_count_;
     const TimePoint deadline =
-        watchdog_ == &sleeper ? make_deadline(kWatchdogTimeout) : kNoDeadline;
+        watchdog_ == &idle_thread ? make_deadline(kWatchdogTimeout) : kNoDeadline;
     guard.run_without_mutex([&] {
       placement.begin_wait();
-      sleeper.task->park(deadline);
+      idle_thread.task->park(deadline);
       placement.end_wait();
     });
     const TimePoint now = get_monotonic_time();
-    if (watchdog_ != &sleeper || now < deadline) {
+    if (watchdog_ != &idle_thread || now < deadline) {
       continue;
     }
     if (can_add_thread()) {
@@ -388,15 +389,15 @@ void Scheduler::sleep_until_needed(Guard& guard, ThreadPlacement& placement) {
       watchdog_ = nullptr;
     }
   }
-  std::erase(sleepers_, &sleeper);
-  if (watchdog_ == &sleeper) {
+  std::erase(idle_threads_, &idle_thread);
+  if (watchdog_ == &idle_thread) {
     watchdog_ = nullptr;
   }
 }
 
 void Scheduler::wake_thread_for_backlog(Guard& guard) {
   const bool is_poll_blocked = poll_state_ == PollState::kBlocked;
-  const size_t awake_count = threads_.size() - sleepers_.size() - (is_poll_blocked ? 1 : 0);
+  const size_t awake_count = threads_.size() - idle_threads_.size() - (is_poll_blocked ? 1 : 0);
   // Without a watchdog, nothing else would notice that the threads that are awake are stalled.
   const size_t max_backlog =
       is_poll_blocked && watchdog_ == nullptr ? 0 : get_max_backlog(awake_count, cycle_time_);
@@ -407,22 +408,22 @@ void Scheduler::wake_thread_for_backlog(Guard& guard) {
   if (is_poll_blocked) {
     guard.interrupt_poll();
     woken_placement = polling_placement_;
-  } else if (can_add_thread() && sleepers_.empty()) {
+  } else if (can_add_thread() && idle_threads_.empty()) {
     start_thread(/*is_watchdog=*/false);
   } else if (can_add_thread()) {
-    Sleeper& sleeper = *sleepers_.back();
-    sleepers_.pop_back();
-    sleeper.is_woken = true;
-    watchdog_ = watchdog_ == &sleeper ? nullptr : watchdog_;
-    guard.wake_sleeper(sleeper);
-    woken_placement = &sleeper.placement;
+    IdleThread& idle_thread = *idle_threads_.back();
+    idle_threads_.pop_back();
+    idle_thread.is_woken = true;
+    watchdog_ = watchdog_ == &idle_thread ? nullptr : watchdog_;
+    guard.wake_idle_thread(idle_thread);
+    woken_placement = &idle_thread.placement;
   }
   if (woken_placement != nullptr && awake_count > 0 && !has_near_clients()) {
     guard.select_free_core(*woken_placement);
   }
 }
 
-void Scheduler::appoint_watchdog(Guard& guard) {
+void Scheduler::select_watchdog_thread(Guard& guard) {
   if (watchdog_ != nullptr || is_watchdog_starting_) {
     return;
   }
@@ -431,11 +432,11 @@ void Scheduler::appoint_watchdog(Guard& guard) {
     if (poll_state_ == PollState::kBlocked && !batches_.empty()) {
       guard.interrupt_poll();
     }
-  } else if (sleepers_.empty()) {
+  } else if (idle_threads_.empty()) {
     start_thread(/*is_watchdog=*/true);
   } else {
-    watchdog_ = sleepers_.back();
-    guard.wake_sleeper(*watchdog_);
+    watchdog_ = idle_threads_.back();
+    guard.wake_idle_thread(*watchdog_);
   }
 }
 

@@ -48,7 +48,7 @@ class Job {
 //
 // Waking a thread costs more than a typical job, so the threads that are awake take all the work
 // until a backlog forms. An idle thread blocks in the Poller if no other does, and sleeps
-// otherwise. While jobs run, one sleeper is the watchdog: it looks for work after a timeout, in
+// otherwise. While jobs run, one idle thread is the watchdog: it looks for work after a timeout, in
 // case all the others are stalled. See journal/session-scheduling.md.
 //
 // A job's cycle time is the interval between two of its starts. A short one means that its client
@@ -88,7 +88,7 @@ class Scheduler {
 
   enum class PollState { kNone, kChecking, kBlocked, kInterrupted };
 
-  struct Sleeper {
+  struct IdleThread {
     std::shared_ptr<Task> task;
     ThreadPlacement& placement;
     bool is_woken = false;
@@ -121,11 +121,11 @@ class Scheduler {
       REQUIRES(mutex_);
   void sleep_until_needed(Guard& guard, ThreadPlacement& placement) REQUIRES(mutex_);
   void wake_thread_for_backlog(Guard& guard) REQUIRES(mutex_);
-  void appoint_watchdog(Guard& guard) REQUIRES(mutex_);
+  void select_watchdog_thread(Guard& guard) REQUIRES(mutex_);
   size_t get_job_count() const REQUIRES(mutex_) { return jobs_.get_size(); }
   bool has_near_clients() const REQUIRES(mutex_);
   bool can_add_thread() const REQUIRES(mutex_) {
-    return !is_stopping_ && threads_.size() - sleepers_.size() < max_thread_count_;
+    return !is_stopping_ && threads_.size() - idle_threads_.size() < max_thread_count_;
   }
 
   const std::string thread_name_;
@@ -144,7 +144,7 @@ class Scheduler {
   TimePoint next_stall_check_time_ GUARDED_BY(mutex_);
   TimePoint thread_retry_time_ GUARDED_BY(mutex_);  // After a failed start of a thread.
   Duration cycle_time_ GUARDED_BY(mutex_);          // The moving average.
-  Sleeper* watchdog_ GUARDED_BY(mutex_) = nullptr;
+  IdleThread* watchdog_ GUARDED_BY(mutex_) = nullptr;
   ThreadPlacement* polling_placement_ GUARDED_BY(mutex_) = nullptr;
   uint64_t started_job_count_ GUARDED_BY(mutex_) = 0;
   size_t max_thread_count_ GUARDED_BY(mutex_) = 1;
@@ -154,7 +154,7 @@ class Scheduler {
   std::multimap<TimePoint, Timer*> timers_ GUARDED_BY(mutex_);
   std::vector<std::thread> threads_ GUARDED_BY(mutex_);
   std::deque<ThreadPlacement> placements_ GUARDED_BY(mutex_);  // They outlive their threads.
-  std::vector<Sleeper*> sleepers_ GUARDED_BY(mutex_);  // The last one has the warmest cache.
+  std::vector<IdleThread*> idle_threads_ GUARDED_BY(mutex_);  // The last one has the warmest cache.
 };
 
 // Submits jobs on destruction, with one acquisition of their scheduler's mutex.

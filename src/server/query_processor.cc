@@ -429,7 +429,7 @@ class QueryProcessor {
     }
     if (!error.is_fatal()) {
       try {
-        block_.fail(error);
+        block_.mark_failed(error);
       } catch (const Error& dependency_error) {
         // The original error may derive from a row version that is not committed.
         error = dependency_error;

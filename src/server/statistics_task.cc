@@ -31,8 +31,8 @@ class StatisticsTask {
     for (const auto& [oid, table] : catalog->list_tables()) {
       if (!registry_.find_statistics(table->storage_id) &&
           database_.estimate_storage_size(table->storage_id) >= kMinUnanalyzedSize) {
-        for (const catalog::Table* each : catalog->list_lineage(*table)) {
-          schedules_[each->storage_id].deadline = get_monotonic_time();
+        for (const catalog::Table* relative : catalog->list_lineage(*table)) {
+          schedules_[relative->storage_id].deadline = get_monotonic_time();
         }
       }
     }

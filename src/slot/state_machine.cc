@@ -61,7 +61,7 @@ std::vector<Command> make_invalidations(const SlotSet& slots, const Limits& limi
 auto StateMachine::get_replicated_fields(auto& self) {
   return std::tie(codec::version_1::kVarints, self.cluster_slots_, self.applied_lsn_,
                   self.applied_term_, self.is_rich_, self.status_lsn_, self.open_transactions_,
-                  codec::version_1::kUncounted, self.applied_channels_, codec::kSinceVersion2,
+                  codec::version_1::kUncounted, self.applied_sequences_, codec::kSinceVersion2,
                   self.slot_records_start_lsn_, self.slot_records_end_lsn_,
                   self.caught_up_slot_names_);
 }
@@ -174,11 +174,11 @@ void StateMachine::append_forwarded_command(const Command& command) {
     return;
   }
   // A join is a compare-and-swap, so a delayed one cannot replace a later incarnation.
-  Channel& channel = appended_channels_[command.session.node_id];
+  CommandSequence& sequence = appended_sequences_[command.session.node_id];
   const bool is_next = command.operation == Operation::kJoin
-                           ? command.previous_incarnation == channel.incarnation
-                           : command.incarnation == channel.incarnation &&
-                                 command.sequence_number == channel.sequence_number + 1;
+                           ? command.previous_incarnation == sequence.incarnation
+                           : command.incarnation == sequence.incarnation &&
+                                 command.sequence_number == sequence.sequence_number + 1;
   // A sync that is early delays its node's later commands, so it never waits for an activation,
   // which can last as long as a lean chunked commit.
   const bool is_early =
@@ -189,7 +189,7 @@ void StateMachine::append_forwarded_command(const Command& command) {
   }
   if (const auto end_lsn = environment_.append_slot_record(
           primary_term_, encode_command(command, cluster_version_))) {
-    channel = {command.incarnation, command.sequence_number};
+    sequence = {command.incarnation, command.sequence_number};
     if (command.operation == Operation::kCreate) {
       appended_creation_lsn_ = *end_lsn;
       if (command.source_name.empty() && cluster_slots_.find_slot(command.name) == nullptr) {
@@ -213,7 +213,7 @@ void StateMachine::start_leading() {
   if (!is_leading()) {
     return;
   }
-  appended_channels_ = applied_channels_;
+  appended_sequences_ = applied_sequences_;
   appended_status_lsn_ = appended_creation_lsn_ = appended_maintenance_lsn_ = kInvalidLsn;
   activating_creation_lsn_ = kInvalidLsn;
   phase_ = is_rich_ ? Phase::kRich : Phase::kLean;
@@ -302,7 +302,7 @@ void StateMachine::apply_slot_record(std::string_view payload, Lsn start_lsn, Ls
     ambiguous_names_[command.name] = end_lsn;
   }
   if (command.sequence_number != 0) {
-    applied_channels_[command.session.node_id] = {command.incarnation, command.sequence_number};
+    applied_sequences_[command.session.node_id] = {command.incarnation, command.sequence_number};
   }
   if (command.session.node_id == node_id_ && command.incarnation == incarnation_) {
     WALSHIFT_CHECK(!unapplied_requests_.empty() &&
@@ -539,8 +539,8 @@ bool StateMachine::has_joined() const {
 }
 
 uint64_t StateMachine::get_applied_incarnation(NodeId node_id) const {
-  const auto channel = applied_channels_.find(node_id);
-  return channel == applied_channels_.end() ? 0 : channel->second.incarnation;
+  const auto sequence = applied_sequences_.find(node_id);
+  return sequence == applied_sequences_.end() ? 0 : sequence->second.incarnation;
 }
 
 Lsn StateMachine::get_retained_lsn() const {
@@ -567,7 +567,7 @@ std::string StateMachine::encode_state_for_tests() const {
                            last_sequence_number_, primary_term_, writable_term_,
                            static_cast<int>(phase_), std::max(applied_lsn_, appended_status_lsn_),
                            std::max(applied_lsn_, appended_creation_lsn_),
-                           std::max(applied_lsn_, activating_creation_lsn_), appended_channels_),
+                           std::max(applied_lsn_, activating_creation_lsn_), appended_sequences_),
                 kFormatVersion1, bytes);
   for (const Request& request : unapplied_requests_) {
     codec::encode(request.command, cluster_version_, bytes);

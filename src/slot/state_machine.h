@@ -162,7 +162,7 @@ class StateMachine {
 
  private:
   // The last logged command of a node.
-  struct Channel {
+  struct CommandSequence {
     uint64_t incarnation = 0;
     uint64_t sequence_number = 0;
 
@@ -231,7 +231,7 @@ class StateMachine {
   Term applied_term_ = 0;
   bool is_rich_ = false;
   Lsn status_lsn_ = kInvalidLsn;  // The end of the last status record.
-  std::map<NodeId, Channel> applied_channels_;
+  std::map<NodeId, CommandSequence> applied_sequences_;
   wal::OpenTransactions open_transactions_;
   SlotSet cluster_slots_{Scope::kCluster};
   // The latest sequence of adjacent slot records, and the slots that advance with it.
@@ -257,7 +257,7 @@ class StateMachine {
   Term primary_term_ = 0;
   Term writable_term_ = 0;
   Phase phase_ = Phase::kLean;
-  std::map<NodeId, Channel> appended_channels_;
+  std::map<NodeId, CommandSequence> appended_sequences_;
   Lsn appended_status_lsn_ = kInvalidLsn;
   Lsn appended_creation_lsn_ = kInvalidLsn;
   Lsn activating_creation_lsn_ = kInvalidLsn;  // Of the last one that is expected to succeed.

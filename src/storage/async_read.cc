@@ -39,7 +39,7 @@ struct Request {
   int descriptor = -1;
   uint64_t offset = 0;
   std::span<char> buffer;
-  size_t lane_index = 0;
+  size_t partition_index = 0;
   std::shared_ptr<runtime::Task> task;
   TimePoint start_time;
   ssize_t result = 0;
@@ -61,7 +61,7 @@ class Ring {
       }
       return false;
     }
-    waiting_requests_[request.lane_index].push_back(&request);
+    waiting_requests_[request.partition_index].push_back(&request);
     request_count_.fetch_add(1, std::memory_order_relaxed);
     runtime::Task* idle_task = std::exchange(is_idle_, false) ? task_.get() : nullptr;
     lock.unlock();
@@ -146,7 +146,7 @@ class Ring {
     for (const io_uring_cqe* completion : std::span(completions).first(count)) {
       auto& request = *static_cast<Request*>(::io_uring_cqe_get_data(completion));
       std::erase(active_requests_, &request);
-      --active_counts_[request.lane_index];
+      --active_counts_[request.partition_index];
       wakeups.add_task(std::move(request.task));
       request.result = completion->res;
       request.is_done.store(true, std::memory_order_release);  // Its task may now destroy it.

@@ -68,12 +68,12 @@ void Database::apply_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kCommit || applier_->get_batch_size() >= kMaxBatchSize ||
       (record.type == wal::RecordType::kChunk &&
        applier_->list_hidden_versions() != read_as_only_writer(snapshot_)->hidden_versions)) {
-    publish(record.end_lsn);
+    publish_snapshot(record.end_lsn);
   }
   if (record.type == wal::RecordType::kChunk &&
       applier_->get_overlays().size() > kMaxOverlayCount &&
       !injection::is_held("overlay_before_drain")) {
-    publish(record.end_lsn);
+    publish_snapshot(record.end_lsn);
     applier_->drain_overlay_slice();
     applier_->drain_overlay_slice();
   }
@@ -133,7 +133,7 @@ std::optional<Lsn> Database::read_newest_value(std::string_view key, std::string
   return lsn;
 }
 
-void Database::publish(Lsn lsn) {
+void Database::publish_snapshot(Lsn lsn) {
   runtime::pause_at_injection_point("replay_before_publication");
   if (applier_->write_batch(lsn)) {
     replace_snapshot(lsn);

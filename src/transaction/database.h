@@ -76,7 +76,7 @@ class Database {
   // that the store already has or that are not for it. publish makes them visible; `lsn` is the
   // end of the last one. A failure of either leaves the node unable to continue.
   void apply_record(const wal::Record& record);
-  void publish(Lsn lsn);
+  void publish_snapshot(Lsn lsn);
 
   // For the applier thread, when all records are published. Does about a millisecond of the work
   // that chunked commits leave behind, and returns when the next call is due, or kNoDeadline.

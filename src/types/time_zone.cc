@@ -157,8 +157,8 @@ std::optional<ZoneAbbreviation> find_zone_abbreviation(std::string_view name) {
   static const auto abbreviations = [] {
     std::map<std::string, ZoneAbbreviation, std::less<>> result;
     for (const auto& [abbreviation, names] : kFixedAbbreviations) {
-      for (const absl::string_view each : absl::StrSplit(names, ' ')) {
-        result.emplace(each, abbreviation);
+      for (const absl::string_view alias : absl::StrSplit(names, ' ')) {
+        result.emplace(alias, abbreviation);
       }
     }
     return result;

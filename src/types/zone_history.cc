@@ -101,7 +101,7 @@ ZoneHistory read_history(const TimeZone& source) {
 const ZoneHistory& get_history(const TimeZone& zone) {
   constexpr size_t kMaxCachedZoneCount = 16;
   thread_local std::vector<std::pair<TimeZone, ZoneHistory>> cache;
-  auto cached = std::ranges::find_if(cache, [&](const auto& each) { return each.first == zone; });
+  auto cached = std::ranges::find_if(cache, [&](const auto& entry) { return entry.first == zone; });
   if (cached == cache.end()) {
     cache.resize(std::min(cache.size(), kMaxCachedZoneCount - 1));
     cached = cache.emplace(cache.begin(), zone, read_history(zone));

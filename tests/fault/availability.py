@@ -38,12 +38,12 @@ def check_standby_delays(history, order_commits):
     transfers = {transfer.id: transfer for transfer in history.select(Transfer)}
     commits = order_commits + [
         (transfer.end_time, transfer.start_time) for transfer in transfers.values()]
-    home_nodes = {creation.slot: creation.node for creation in history.select(Creation)}
+    owner_nodes = {creation.slot: creation.node for creation in history.select(Creation)}
     deliveries = collections.defaultdict(list)
     for stream in history.select(Stream):
         deliveries[stream.node] += [(delivery.time, transfers[delivery.transfer_id].commit_time)
                                     for delivery in stream.deliveries
-                                    if stream.node == home_nodes[stream.slot]]
+                                    if stream.node == owner_nodes[stream.slot]]
     misses = []
     for fault in history.select(Fault):
         cascading = CASCADING_NODE if fault.name.endswith(":upstream") else None

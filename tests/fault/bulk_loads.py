@@ -135,7 +135,7 @@ def receive_notifications(workload, session):
             if random.random() < 0.1:
                 session.execute("SELECT 1")
             session.connection.poll()
-            listening.load_ids += [int(each.payload) for each in session.connection.notifies]
+            listening.load_ids += [int(notify.payload) for notify in session.connection.notifies]
             session.connection.notifies.clear()
 
 
@@ -184,7 +184,8 @@ def check_notifications(listening, commits):
         yield Violation("notifications", f"{listening} repeats a notification")
     if uncommitted_ids := ids - commits.keys():
         yield Violation("notifications", f"{listening} has the uncommitted {uncommitted_ids}")
-    last_time = max((commits[each].commit_time for each in ids & commits.keys()), default=-math.inf)
+    last_time = max((commits[load_id].commit_time for load_id in ids & commits.keys()),
+                    default=-math.inf)
     if missing_ids := [load.id for load in commits.values()
                        if load.outcome == SUCCESS and load.id not in ids
                        and listening.start_time < load.commit_time and load.end_time < last_time]:

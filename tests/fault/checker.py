@@ -43,8 +43,9 @@ def find_violations(history):
 
 def count_operations(history):
     counts = collections.Counter(
-        " ".join(filter(None, [type(each).__name__, vars(each).get("dataset"), each.outcome]))
-        for each in history.operations if type(each) not in (Fault, LeadershipChange))
+        " ".join(filter(None, [type(operation).__name__, vars(operation).get("dataset"),
+                               operation.outcome]))
+        for operation in history.operations if type(operation) not in (Fault, LeadershipChange))
     counts.update("DatasetDelivery" for stream in history.select(Stream)
                   for _ in stream.dataset_deliveries)
     counts["Delivery"] = sum(len(stream.deliveries) for stream in history.select(Stream))
@@ -61,8 +62,8 @@ class Checker:
         self.faults = history.select(Fault)
         self.disruptions = list(self._generate_disruptions())
         self.streams = history.select(Stream)
-        self.creations = {each.slot: each for each in history.select(Creation)}
-        self.transfers = {each.id: each for each in history.select(Transfer)}
+        self.creations = {creation.slot: creation for creation in history.select(Creation)}
+        self.transfers = {transfer.id: transfer for transfer in history.select(Transfer)}
         self.commits = {row[0]: self.transfers[row[0]] for row in self.final_states[0].transfers
                         if row[0] in self.transfers and self.transfers[row[0]].commit_time}
         self.deliveries = {}
@@ -210,8 +211,9 @@ class Checker:
         for slot, deliveries in slot_deliveries.items():
             creation = self.creations[slot]
             yield from self._check_version_sequence(creation, deliveries)
-            ids = {each.transfer_id for each in deliveries.values()} & self.commits.keys()
-            last_time = max((self.commits[each].commit_time for each in ids), default=0)
+            ids = {delivery.transfer_id for delivery in deliveries.values()} & self.commits.keys()
+            last_time = max((self.commits[transfer_id].commit_time for transfer_id in ids),
+                            default=0)
             for transfer in commits[bisect.bisect(commit_times, creation.end_time):
                                     bisect.bisect(commit_times, last_time)]:
                 if (creation.outcome == transfer.outcome == SUCCESS
@@ -255,13 +257,13 @@ class Checker:
 
     def check_undone_creations(self):
         """A node that answered 08007 drops the unused slot before it creates the next one."""
-        used_slots = {each.slot for each in self.streams + self.history.select(Drop)}
+        used_slots = {use.slot for use in self.streams + self.history.select(Drop)}
         for creation in self.creations.values():
             if not creation.has_lost_quorum() or creation.slot in used_slots:
                 continue
-            undo_time = min((each.end_time for each in self.history.select(Creation, SUCCESS)
-                             if each.node == creation.node and not each.is_local
-                             and each.start_time > creation.end_time), default=math.inf)
+            undo_time = min((later.end_time for later in self.history.select(Creation, SUCCESS)
+                             if later.node == creation.node and not later.is_local
+                             and later.start_time > creation.end_time), default=math.inf)
             if all(creation.node in fault.surviving_nodes
                    for fault in self._find_faults(creation.start_time, undo_time)):
                 for listing in self.history.select(Listing, SUCCESS):
@@ -271,25 +273,27 @@ class Checker:
 
     def check_levels(self):
         # The others were answered only after the primary had removed their slots.
-        failures = [each for each in self.creations.values() if each.outcome != SUCCESS and (
-            each.end_time - each.start_time >= RELEASE_SECONDS or self._is_disrupted(each))]
+        failures = [creation for creation in self.creations.values()
+                    if creation.outcome != SUCCESS and (
+                        creation.end_time - creation.start_time >= RELEASE_SECONDS
+                        or self._is_disrupted(creation))]
         previous_time = 0
         for check in self.history.select(LevelCheck, SUCCESS):
             # The primary cannot know at once that a node which it cannot reach has given up a
             # creation. Lean mode must still return before the check's timeout.
             may_be_late = any(
-                each.start_time < check.end_time and each.end_time > (
-                    previous_time if each.sqlstate == "57014"
-                    else check.start_time - LATE_CREATION_SECONDS) for each in failures)
+                failure.start_time < check.end_time and failure.end_time > (
+                    previous_time if failure.sqlstate == "57014"
+                    else check.start_time - LATE_CREATION_SECONDS) for failure in failures)
             if check.level == "logical" or (
                     check.level and check.checkpoint_count > 2 and not may_be_late):
                 yield Violation("P4", f"lean mode did not return in two checkpoints: {check}")
             previous_time = check.end_time
 
     def check_sqlstates(self):
-        for each in self.history.operations:
-            if each.sqlstate and not self._is_error_explained(each):
-                yield Violation("clear errors", f"no fault explains {each}")
+        for operation in self.history.operations:
+            if operation.sqlstate and not self._is_error_explained(operation):
+                yield Violation("clear errors", f"no fault explains {operation}")
 
     def _is_error_explained(self, operation):
         kind, message = type(operation), operation.message or ""
@@ -337,9 +341,9 @@ class Checker:
         if operation.node in fault.nodes:
             return True
         return operation.node is None and (fault.name.endswith(":primary") or any(
-            each.is_on_primary and each.node in fault.nodes and each.end_time > fault.start_time
-            and each.start_time < operation.end_time + FAILOVER_SECONDS
-            for each in self.history.operations))
+            other.is_on_primary and other.node in fault.nodes and other.end_time > fault.start_time
+            and other.start_time < operation.end_time + FAILOVER_SECONDS
+            for other in self.history.operations))
 
     def _has_concurrent_build(self, build):
         """A former primary's builder moves to the successor, which has a builder of its own."""
@@ -384,9 +388,10 @@ class Checker:
 
     def _generate_observations(self):
         """Yields (time, account, version, balance, transfer) for rows presented as committed."""
-        results = [(each.end_time, each.accounts, type(each) is not Transfer
-                    or each.outcome == SUCCESS) for each in self.history.operations]
-        results += [(each.time, each.accounts, True) for each in self.deliveries.values()]
+        results = [(operation.end_time, operation.accounts, type(operation) is not Transfer
+                    or operation.outcome == SUCCESS) for operation in self.history.operations]
+        results += [(delivery.time, delivery.accounts, True)
+                    for delivery in self.deliveries.values()]
         for time, accounts, is_committed in results:
             for account in accounts:
                 if is_committed:

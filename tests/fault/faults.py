@@ -217,7 +217,7 @@ def destroy_zone(trial, targets):
         kill_nodes(targets)
     with kill_processes(trial, targets):
         for node in targets:
-            node.remove_witness()
+            node.remove_boot_state()
             shutil.rmtree(node.directory)
         wait_for_commit(trial, targets)
         yield
@@ -287,7 +287,7 @@ def roll_back_quorum(trial, targets):
             with wipe_directory(trial, targets):
                 shutil.move(copy, node.directory)
                 if trial.random.random() < 0.5:
-                    node.remove_witness()
+                    node.remove_boot_state()
         time.sleep(ELECTION_SECONDS)
         yield
 
@@ -307,7 +307,8 @@ def remove_files(trial, targets, patterns):
             os.truncate(path, trial.random.randint(0, len(path.read_bytes().rstrip(b"\0"))))
         print_progress(f"{'Truncated' if path.exists() else 'Removed'} {path}")
         # A missing segment is a gap for as long as an earlier one exists.
-        node.record_damage([path, *(each for each in path.parent.glob("*.wal") if each < path)])
+        node.record_damage(
+            [path, *(segment for segment in path.parent.glob("*.wal") if segment < path)])
         yield
 
 

@@ -128,7 +128,7 @@ class Stream(Operation):
     dataset_deliveries: list = field(default_factory=list, repr=False)
 
     def __post_init__(self):
-        self.dataset_deliveries = [DatasetDelivery(*each) for each in self.dataset_deliveries]
+        self.dataset_deliveries = [DatasetDelivery(*fields) for fields in self.dataset_deliveries]
         self.deliveries = [Delivery(time, lsn, [Account(*row) for row in accounts], transfers)
                            for time, lsn, accounts, transfers in self.deliveries]
 
@@ -335,7 +335,7 @@ class ZoneConfinement(Operation):
     zone: str
 
 
-OPERATION_TYPES = {each.__name__: each for each in Operation.__subclasses__()}
+OPERATION_TYPES = {subclass.__name__: subclass for subclass in Operation.__subclasses__()}
 
 
 class HistoryWriter:
@@ -363,8 +363,8 @@ class History:
 
     def select(self, operation_type, outcome=None):
         """Returns the matching operations in the order of their start."""
-        return [each for each in self.operations
-                if type(each) is operation_type and outcome in (None, each.outcome)]
+        return [operation for operation in self.operations
+                if type(operation) is operation_type and outcome in (None, operation.outcome)]
 
 
 class RunningMaximum:

@@ -40,20 +40,22 @@ def get_committed_index(state):
 
 def check_member_lists(history):
     lists, names = history.select(MemberList, SUCCESS), {}
-    for each in lists:
+    for listing in lists:
         changing_count = sum(state in ("joining", "leaving", "demoting")
-                             for _, _, state in each.members)
-        if changing_count > (0 if each.is_final else 1):
-            yield Violation("membership", f"{each} has {changing_count} unfinished changes")
-        for member_id, name, state in each.members:
+                             for _, _, state in listing.members)
+        if changing_count > (0 if listing.is_final else 1):
+            yield Violation("membership", f"{listing} has {changing_count} unfinished changes")
+        for member_id, name, state in listing.members:
             if state != "learner" and names.setdefault(member_id, name) != name:
-                yield Violation("membership", f"{each} reuses the id of {names[member_id]}")
-    if len({repr(each.members) for each in lists if each.is_final}) > 1:
+                yield Violation("membership", f"{listing} reuses the id of {names[member_id]}")
+    if len({repr(listing.members) for listing in lists if listing.is_final}) > 1:
         yield Violation("membership", "the nodes end with different members")
     for member_id in names:
         committed_indexes = RunningMaximum(
-            (each.end_time, get_committed_index(get_state(each, member_id))) for each in lists)
-        for each in lists:
-            if each.is_on_primary and (STATES.index(get_state(each, member_id))
-                                       < committed_indexes.get_before(each.start_time)):
-                yield Violation("membership", f"{each} lacks a committed change of id {member_id}")
+            (listing.end_time, get_committed_index(get_state(listing, member_id)))
+            for listing in lists)
+        for listing in lists:
+            if listing.is_on_primary and (STATES.index(get_state(listing, member_id))
+                                          < committed_indexes.get_before(listing.start_time)):
+                yield Violation("membership",
+                                f"{listing} lacks a committed change of id {member_id}")

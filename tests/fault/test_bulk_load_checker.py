@@ -18,8 +18,10 @@ def build_load(number, **fields):
 
 
 def build_read(ids, time, *summaries, **fields):
-    return CargoRead(loads=[(each, 0, each, 2) for each in ids], start_time=time, end_time=time,
-                     summaries=[[(each, 0, 2, 2 * each + 1) for each in ids], *summaries], **fields)
+    return CargoRead(loads=[(load_id, 0, load_id, 2) for load_id in ids],
+                     start_time=time, end_time=time,
+                     summaries=[[(load_id, 0, 2, 2 * load_id + 1) for load_id in ids], *summaries],
+                     **fields)
 
 
 def find_violations(*operations):

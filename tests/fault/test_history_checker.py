@@ -171,8 +171,8 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
 ])
 def test_violation_is_detected(guarantee, description, operations):
     violations = find_violations(build_history(*operations))
-    assert any(each.guarantee == guarantee and description in each.description
-               for each in violations), violations
+    assert any(violation.guarantee == guarantee and description in violation.description
+               for violation in violations), violations
 
 
 @pytest.mark.parametrize("operations", [

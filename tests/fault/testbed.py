@@ -139,8 +139,8 @@ class Node(Server):
     def read_log(self):
         return self._local_node.read_log()
 
-    def remove_witness(self):
-        self._local_node.remove_witness()
+    def remove_boot_state(self):
+        self._local_node.remove_boot_state()
 
     def get_status(self):
         return self._http.fetch_status()

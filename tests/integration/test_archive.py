@@ -265,7 +265,7 @@ def test_older_copy_of_the_directory_does_not_write_to_the_archive(start_cluster
     expected_files = list_archive_files(tmp_path / "archive")
     shutil.rmtree(node.directory)
     shutil.copytree(tmp_path / "older", node.directory)
-    node.remove_witness()
+    node.remove_boot_state()
     node.start()
     write_wal(node, 1)
     wait_until(lambda: "another history" in node.read_log(), "the problem")

@@ -83,7 +83,7 @@ def test_single_node_has_every_commit_or_keeps_its_files(node, tmp_path, damage)
         shutil.copytree(node.directory, tmp_path / "intact")
         if damage_path(node.directory, pattern, damage, tmp_path / "older"):
             remove_parity(node)
-            node.remove_witness()  # The files alone must reveal the damage.
+            node.remove_boot_state()  # The files alone must reveal the damage.
             damaged_files = read_data_files(node.directory)
             try:
                 node.start()
@@ -162,7 +162,7 @@ def test_single_node_detects_older_wal_that_covers_its_checkpoint(node, tmp_path
     wait_until(lambda: end_lsn.to_bytes(8, "little") in committed_path.read_bytes(),
                "the saved commit LSN")
     node.kill()
-    node.remove_witness()
+    node.remove_boot_state()
     damage_path(node.directory, "wal", "older", tmp_path / "older")
     with pytest.raises(CommandError):
         node.start()

@@ -35,7 +35,7 @@ def test_reboot_of_the_primary_beside_an_absent_node_is_a_failover(start_cluster
     wait_for_demotion(cluster)
     assert not fourth.get_status()["is_voter"]
     first.kill()
-    first.remove_witness()
+    first.remove_boot_state()
     cluster.get_primary().execute("INSERT INTO items DEFAULT VALUES")
     first.start()
     fourth.start()

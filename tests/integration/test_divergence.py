@@ -19,7 +19,7 @@ def test_standby_with_a_diverged_log_serves_no_rows(walshift_binary, start_clust
 
     def launch_copy(node, name):
         replace_directory(node, tmp_path / name / node.name)
-        node.remove_witness()
+        node.remove_boot_state()
         launch_node(node)
 
     def try_start_term_2():

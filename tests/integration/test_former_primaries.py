@@ -239,7 +239,7 @@ def test_gateway_follows_a_cluster_that_returns_to_an_earlier_term(start_cluster
         for node in cluster.nodes:
             shutil.rmtree(node.directory)
             shutil.copytree(tmp_path / node.name, node.directory)
-            node.remove_witness()
+            node.remove_boot_state()
         cluster.start()
         wait_until(gateway.is_healthy, "the gateway's health", 10)
         assert gateway.fetch_value("SELECT 1") == 1
@@ -274,23 +274,24 @@ def test_request_that_crashes_the_primary_is_not_repeated(start_cluster, stack):
     node = cluster.get_primary()
     node.execute("CREATE TABLE items (id int)")
     gateway = stack.enter_context(start_gateway(cluster))
-    culprit, bystander = RawSession(stack, gateway), RawSession(stack, gateway)
+    crashing_session, other_session = RawSession(stack, gateway), RawSession(stack, gateway)
     RawSession(stack, node).exchange_messages("BEGIN; LOCK items")
-    bystander.send_request("INSERT INTO items VALUES (1)")
+    other_session.send_request("INSERT INTO items VALUES (1)")
     wait_for_sessions(node, "wait_event_type = 'Lock'")
-    culprit.send_request("SELECT FROM (SELECT generate_series(1, 1e12)) numbers WHERE random() > 1")
+    crashing_session.send_request(
+        "SELECT FROM (SELECT generate_series(1, 1e12)) numbers WHERE random() > 1")
     wait_for_sessions(node, "query LIKE '%generate_series%'")
     thread_id = wait_until(lambda: find_running_session_thread(node), "the busy thread")
     ctypes.CDLL(None).tgkill(node.pid, thread_id, signal.SIGSEGV)
     node.wait_for_exit()
     node.log_path.write_text("")  # The crash is expected.
 
-    # The signal can have come between two time slices, and then blames every running request.
-    if not read_sql_states(bystander.read_response()):
-        assert b"C08007" in culprit.stream.read()
+    # The signal can have come between two time slices, and then implicates every running request.
+    if not read_sql_states(other_session.read_response()):
+        assert b"C08007" in crashing_session.stream.read()
         assert gateway.fetch_value("SELECT count(*) FROM items") == 1
     else:
-        assert read_sql_states(culprit.read_response()) == ["40001"]
+        assert read_sql_states(crashing_session.read_response()) == ["40001"]
 
 
 def test_relayed_sessions_keep_their_input_and_state_within_the_budget(start_cluster, stack):

@@ -212,7 +212,7 @@ def test_cancel_request_reaches_a_session_that_has_moved(shared_node, proxy, gat
 
 
 @pytest.fixture
-def clerk_session(shared_node, proxy, gateway, stack):
+def unprivileged_session(shared_node, proxy, gateway, stack):
     shared_node.execute("CREATE ROLE clerk LOGIN PASSWORD 'secret'; CREATE ROLE auditors;"
                         "GRANT auditors TO clerk")
     stack.callback(shared_node.execute, "DROP ROLE IF EXISTS clerk, auditors")
@@ -227,31 +227,31 @@ def check_resumption_fails(proxy, connection, message):
     assert connection.closed
 
 
-def test_changed_token_is_refused(proxy, clerk_session):
+def test_changed_token_is_refused(proxy, unprivileged_session):
     token = find_last_token(proxy)
     proxy.rewrite_input = lambda data: data.replace(token, token[:-1] + bytes([token[-1] ^ 1]))
-    check_resumption_fails(proxy, clerk_session, "invalid signature")
+    check_resumption_fails(proxy, unprivileged_session, "invalid signature")
 
 
-def test_used_token_is_refused(proxy, clerk_session):
+def test_used_token_is_refused(proxy, unprivileged_session):
     used_token = find_last_token(proxy)
     proxy.cut_link()
-    assert clerk_session.execute("SELECT current_user").fetchone() == ("clerk",)
+    assert unprivileged_session.execute("SELECT current_user").fetchone() == ("clerk",)
     token = find_last_token(proxy)
     proxy.rewrite_input = lambda data: data.replace(token, used_token)
-    check_resumption_fails(proxy, clerk_session, "used or revoked")
+    check_resumption_fails(proxy, unprivileged_session, "used or revoked")
 
 
-def test_restored_role_passes_the_checks_of_set(proxy, clerk_session):
-    clerk_session.execute("SET ROLE auditors")
+def test_restored_role_passes_the_checks_of_set(proxy, unprivileged_session):
+    unprivileged_session.execute("SET ROLE auditors")
     proxy.rewrite_input = lambda data: data.replace(b"auditors", b"postgres")
-    check_resumption_fails(proxy, clerk_session, "permission denied to set role")
+    check_resumption_fails(proxy, unprivileged_session, "permission denied to set role")
 
 
 @pytest.mark.parametrize("statement", ["ALTER ROLE clerk NOLOGIN", "DROP ROLE clerk"])
-def test_role_without_login_cannot_resume(shared_node, proxy, clerk_session, statement):
+def test_role_without_login_cannot_resume(shared_node, proxy, unprivileged_session, statement):
     shared_node.execute(statement)
-    check_resumption_fails(proxy, clerk_session, "not permitted to log in")
+    check_resumption_fails(proxy, unprivileged_session, "not permitted to log in")
 
 
 def test_wrong_password_is_refused(gateway):

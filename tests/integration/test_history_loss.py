@@ -89,7 +89,7 @@ def stop_with_older_copy(cluster, copy):
 def test_older_copy_waits_for_the_absent_primary(cluster, tmp_path, has_rebooted, code):
     primary, older, *lagging = stop_with_older_copy(cluster, tmp_path / "copy")
     if has_rebooted:
-        older.remove_witness()
+        older.remove_boot_state()
     launch_nodes(older, *lagging)
     assert f"start {primary.name}," in wait_for_problem(older, code)
     assert all(status["role"] != "primary" for status in cluster.get_status().values())
@@ -110,7 +110,7 @@ def test_crashed_processes_elect_a_primary_without_the_fourth(cluster):
 def test_node_keeps_commits_that_a_forced_primary_lacks(cluster, tmp_path, base_port, has_rebooted):
     primary, *others = stop_with_older_copy(cluster, tmp_path / "copy")
     for node in cluster.nodes if has_rebooted else []:
-        node.remove_witness()
+        node.remove_boot_state()
     launch_nodes(*others)
     wait_for_problem(others[0], "election_wait" if has_rebooted else "outdated_disk")
     assert cluster.run_command("force-election", check=False).returncode != 0
@@ -123,7 +123,7 @@ def test_node_keeps_commits_that_a_forced_primary_lacks(cluster, tmp_path, base_
         assert re.search(r'walshift_problem{.*code="history_conflict".*} 1',
                          primary.fetch_text("/metrics"))
         primary.kill()
-        primary.remove_witness()
+        primary.remove_boot_state()
 
     if has_rebooted:  # The runbook's procedure that accepts the loss.
         shutil.move(primary.directory, tmp_path / "moved")
@@ -184,7 +184,7 @@ def test_copy_from_before_the_cluster_grew_disturbs_no_member(node, tmp_path):
 
     # Alone, the copy starts the same term at the same LSN again, with other records.
     cluster.kill()
-    node.remove_witness()
+    node.remove_boot_state()
     replace_directory(node, tmp_path / "copy")
     configuration_path.write_text(configuration)
     launch_nodes(node)
@@ -249,7 +249,7 @@ def test_restored_directory_that_is_copied_again_recovers(node, tmp_path, base_p
         cluster.kill()
         replace_directory(first, tmp_path / "copy")
         if has_rebooted:
-            first.remove_witness()
+            first.remove_boot_state()
         launch_nodes(*cluster.nodes)
         check_row_counts(cluster, 100)
         assert ("the restored cluster has already run" if has_rebooted

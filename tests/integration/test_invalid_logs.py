@@ -34,7 +34,7 @@ def test_log_with_the_same_terms_and_record_sizes_is_a_conflict(start_cluster, t
     for node in cluster.nodes:
         shutil.copytree(node.directory, tmp_path / "original" / node.name)
         replace_directory(node, tmp_path / "snapshot" / node.name)
-        node.remove_witness()
+        node.remove_boot_state()
     cluster.start()
     insert_notes(cluster, "new", 10)
 
@@ -127,7 +127,7 @@ def test_primary_whose_only_standby_cannot_vote_can_be_forced(start_cluster, nod
     arguments += ["--to", primary.name] if command == "force-primary" else []
     assert "is the primary" in cluster.run_command(*arguments, check=False).stderr
     standby.kill()
-    standby.remove_witness()
+    standby.remove_boot_state()
     launch_nodes(standby)
     wait_until(lambda: not primary.get_status()["has_lease"]
                and standby.get_status()["role"] != "down",

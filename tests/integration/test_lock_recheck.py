@@ -112,7 +112,7 @@ class StatementGenerator:
             match = join["match"]
             if index > 0 and self.choose([False, True]):
                 match = f"{join['n']} = coalesce({joins[0]['n']}, 11)"
-            if kind == "RIGHT JOIN" and not any("LATERAL" in each["source"] for each in joins):
+            if kind == "RIGHT JOIN" and not any("LATERAL" in join["source"] for join in joins):
                 items = f"({join['source']} RIGHT JOIN {items} ON {match})"
             else:
                 items = f"({items} {kind.replace('RIGHT', 'LEFT')} {join['source']} ON {match})"
@@ -170,7 +170,8 @@ def test_recheck_matches_postgres_or_fails(prepared_runners, seed):
 def test_common_recheck_does_not_fail(prepared_runners, clauses):
     statement = f"UPDATE t SET note = note + 10 {clauses} RETURNING *"
     for change in CHANGES[:3]:
-        actual, expected = (run_after_change(each, change, statement) for each in prepared_runners)
+        actual, expected = (run_after_change(runner, change, statement)
+                            for runner in prepared_runners)
         assert actual == expected
 
 

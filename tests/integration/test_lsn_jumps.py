@@ -51,7 +51,7 @@ def loss(request, start_shared_cluster, walshift_binary, tmp_path_factory):
             cluster.kill()
             shutil.rmtree(node.directory)
             replace_directory(standby, directory / "standby")
-            standby.remove_witness()
+            standby.remove_boot_state()
             launch_node(standby)
             standby.pid = None  # The command restarts it.
             wait_until(lambda: cluster.run_command(

@@ -35,7 +35,7 @@ def test_copy_from_before_the_cluster_grew_waits_for_the_newer_members(node, tmp
     insert_orders(cluster)
     cluster.kill()
     for member in cluster.nodes:
-        member.remove_witness()
+        member.remove_boot_state()
     replace_directory(node, tmp_path / "copy")
     launch_nodes(node)
     assert "start node2 and node3" in wait_for_problem(node, "election_wait")
@@ -57,7 +57,7 @@ def test_copy_with_its_old_configuration_meets_running_members_before_it_leads(n
     others = [cluster.add_node(), cluster.add_node()]
     cluster.switch_primary(others[0])
     node.kill()
-    node.remove_witness()
+    node.remove_boot_state()
     replace_directory(node, tmp_path / "copy")
     configuration_path.write_text(old_configuration)
     election_count = node.read_log().count("elected primary")
@@ -88,7 +88,7 @@ def test_logs_that_differ_only_before_their_last_record_are_a_conflict(start_clu
         cluster.kill()
         for node in cluster.nodes:
             replace_directory(node, tmp_path / node.name)
-            node.remove_witness()
+            node.remove_boot_state()
         cluster.start()
         return cluster.get_primary().get_status()["term"] == 2  # A split vote skips it.
 
@@ -128,7 +128,7 @@ def test_reseed_needs_no_commit_of_the_new_primary(start_cluster):
     disable_repair(standby)
     with standby.connect() as session:
         primary.kill()
-        primary.remove_witness()
+        primary.remove_boot_state()
         (primary.directory / "committed").unlink(missing_ok=True)
         flip_bit(path)
         with pytest.raises(psycopg.errors.DataCorrupted):

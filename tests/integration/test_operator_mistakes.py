@@ -355,7 +355,7 @@ def test_read_only_configuration_creates_a_cluster_only_on_request(walshift_bina
 
 def test_new_configuration_without_its_data_and_marker_starts_no_cluster(node):
     node.stop()
-    node.remove_witness()
+    node.remove_boot_state()
     shutil.rmtree(node.directory)
     node.directory.with_suffix(".initialized").unlink()
     assert_refusal(node.cluster.run_command("up", check=False), "Mount the volume")

@@ -51,7 +51,7 @@ def test_only_voter_detects_damage_to_its_last_commit(node, restart_with_faults,
     node.kill()
     if f"sync {marker_path}" not in node.read_log()[log_size:]:
         marker_path.write_bytes(durable_marker)
-    node.remove_witness()
+    node.remove_boot_state()
     (node.directory / "committed").unlink(missing_ok=True)
     [path] = node.directory.glob("wal/*.wal")
     contents = path.read_bytes()

@@ -257,7 +257,7 @@ def test_new_configuration_of_an_archived_cluster_starts_no_cluster(start_cluste
     wait_for_archive(node)
     node.stop()
     shutil.rmtree(node.directory)
-    node.remove_witness()
+    node.remove_boot_state()
     node.directory.with_suffix(".initialized").unlink()
     node.directory.with_name("created_at").write_text(f"{int(time.time())}\n")
     command = [node.cluster.binary, "serve", "--config", node.directory.with_suffix(".toml")]
@@ -268,7 +268,7 @@ def reset_to_old_configuration(cluster):
     cluster.stop()
     for node in cluster.nodes:
         shutil.rmtree(node.directory)
-        node.remove_witness()
+        node.remove_boot_state()
         node.directory.with_suffix(".initialized").unlink()
         node.directory.with_name("created_at").write_text(f"{int(time.time()) - 90000}\n")
 
@@ -318,7 +318,7 @@ def test_force_stays_in_effect_after_a_failed_start(node):
     node.execute("CHECKPOINT")
     node.execute("INSERT INTO items VALUES ('damaged')")
     node.kill()
-    node.remove_witness()
+    node.remove_boot_state()
     [segment] = node.directory.glob("wal/*.wal")
     flip_bit(segment, segment.read_bytes().index(b"damaged"))
     with socket.create_server(("127.0.0.1", node.port)):

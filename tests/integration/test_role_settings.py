@@ -33,7 +33,7 @@ def create_roles(shared_node, postgres):
 def test_each_change_reaches_the_next_session(shared_node, postgres):
     def run_session(server, statement):
         with connect_member(server) as session:
-            return [capture_outcome(session, each) for each in (
+            return [capture_outcome(session, statement) for statement in (
                 READ_SETTINGS, "SET app.tenant = 'other'; SET lock_timeout = 5", "RESET app.tenant",
                 "SHOW app.tenant", "RESET ALL", "SET ROLE NONE", statement, READ_SETTINGS,
                 "SELECT rolconfig FROM pg_roles WHERE rolname = 'member'",

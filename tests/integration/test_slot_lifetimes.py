@@ -70,8 +70,9 @@ def test_answered_creation_survives_a_kill(source_node):
     assert list_settled_slots(source_node) == {"orders"}
 
 
-@pytest.mark.parametrize("has_witness", [True, False])
-def test_answered_creation_survives_an_older_copy_of_its_node(start_cluster, tmp_path, has_witness):
+@pytest.mark.parametrize("has_boot_state", [True, False])
+def test_answered_creation_survives_an_older_copy_of_its_node(
+        start_cluster, tmp_path, has_boot_state):
     cluster = start_cluster(3)
     primary, node = cluster.get_primary(), cluster.get_standbys()[0]
     create_slot(primary, "source")
@@ -89,8 +90,8 @@ def test_answered_creation_survives_an_older_copy_of_its_node(start_cluster, tmp
     shutil.rmtree(node.directory)
     shutil.move(tmp_path / "copy", node.directory)
     assert list_markers(node)
-    if not has_witness:
-        node.remove_witness()
+    if not has_boot_state:
+        node.remove_boot_state()
     node.start()
     cluster.wait_for_recovery()
     wait_until(lambda: not list_markers(node), "the removal of the marker")

@@ -32,7 +32,7 @@ def wait_for_zone_tolerance(cluster):
 def destroy_nodes(cluster, nodes):
     cluster.kill(nodes)
     for node in nodes:
-        node.remove_witness()
+        node.remove_boot_state()
         shutil.rmtree(node.directory)
 
 

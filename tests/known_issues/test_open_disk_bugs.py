@@ -8,9 +8,9 @@ from tests.known_issues.support import (HUNG_DELAY_MS, launch_node, mark_open_bu
                                         poll_response)
 
 
-@mark_open_bug("witness-misses-snapshot-rollback", is_race=True)
+@mark_open_bug("boot-state-misses-snapshot-rollback", is_race=True)
 def test_node_from_a_memory_snapshot_loses_no_commit(start_cluster, tmp_path):
-    """A snapshot of a machine's memory contains the witness."""
+    """A snapshot of a machine's memory contains the boot-scoped state."""
     cluster = start_cluster(3)
     primary, (restored, lagging) = cluster.get_primary(), cluster.get_standbys()
     primary.execute(CREATE_TABLE)
@@ -18,14 +18,14 @@ def test_node_from_a_memory_snapshot_loses_no_commit(start_cluster, tmp_path):
     lagging.kill()
     restored.pause()
     shutil.copytree(restored.directory, tmp_path / "snapshot")
-    witnesses = {path: path.read_bytes() for path in Path("/dev/shm").glob(
+    boot_states = {path: path.read_bytes() for path in Path("/dev/shm").glob(
         f"walshift-*-{primary.system_identifier}-{cluster.nodes.index(restored) + 1}-*")}
     restored.resume()
     insert_items(cluster.get_primary(), 1)
     cluster.kill()
     shutil.rmtree(restored.directory)
     shutil.copytree(tmp_path / "snapshot", restored.directory)
-    for path, contents in witnesses.items():
+    for path, contents in boot_states.items():
         path.write_bytes(contents)  # Trigger.
     for node in restored, lagging:
         launch_node(node)

@@ -42,7 +42,7 @@ def test_copy_from_before_the_cluster_grew_does_not_lead(node, tmp_path):
     node.start()
     node.cluster.add_node()
     node.cluster.kill()
-    node.remove_witness()
+    node.remove_boot_state()
     shutil.rmtree(node.directory)
     shutil.copytree(tmp_path / "copy", node.directory)
     configuration_path.write_text(old_configuration)  # Trigger.

@@ -49,7 +49,7 @@ def run_scenario(name, binary):
         with start_nodes(Path(binary), directory) as nodes:
             print(globals()[name](*wait_for_roles(nodes)[:2]))
         for node in nodes:
-            node.remove_witness()
+            node.remove_boot_state()
 
 
 if __name__ == "__main__":

@@ -56,7 +56,7 @@ void send_whole_backup(Session& session, const ReplicationCommand& command) {
   }
   // Applies a new record, and so every earlier one.
   node.get_slot_service().synchronize_slots();
-  node.checkpoint();  // The backup then needs no older WAL.
+  node.run_checkpoint();  // The backup then needs no older WAL.
 
   protocol::Connection& connection = session.get_connection();
   const auto edit_export = [&](const Path& export_directory) {

@@ -128,15 +128,17 @@ void CrashNotifier::receive_notice(std::string_view body) {
   }
 }
 
-CrashNotifier::Blame CrashNotifier::get_blame(const SessionIdentity& identity) const {
+CrashNotifier::CrashAttribution CrashNotifier::get_crash_attribution(
+    const SessionIdentity& identity) const {
   const LockGuard guard(mutex_);
   if (crashed_term_ == 0 || crashed_term_ != identity.term) {
-    return Blame::kNone;
+    return CrashAttribution::kNone;
   }
   if (crashed_session_id_ == 0) {
-    return Blame::kPossible;
+    return CrashAttribution::kPossible;
   }
-  return crashed_session_id_ == identity.session_id ? Blame::kCertain : Blame::kNone;
+  return crashed_session_id_ == identity.session_id ? CrashAttribution::kCertain
+                                                    : CrashAttribution::kNone;
 }
 
 }  // namespace walshift::server

@@ -14,7 +14,7 @@ namespace walshift::server {
 // the next primary does not repeat that session's request. Thread-safe.
 class CrashNotifier final : public runtime::CrashObserver {
  public:
-  enum class Blame {
+  enum class CrashAttribution {
     kNone,
     kPossible,  // The signal came in a task that belongs to no session, but can work for any.
     kCertain,
@@ -33,7 +33,7 @@ class CrashNotifier final : public runtime::CrashObserver {
   void receive_notice(std::string_view body);
 
   // Returns the session's part in the end of the primary of its token.
-  Blame get_blame(const SessionIdentity& identity) const;
+  CrashAttribution get_crash_attribution(const SessionIdentity& identity) const;
 
  private:
   std::string make_notice_prefix(Term term) const;

@@ -51,12 +51,13 @@ std::optional<ResumedSession> prepare_resumption(node::Node& node, RelayService&
   if (point.lsn == kInvalidLsn) {
     return session;
   }
-  const CrashNotifier::Blame blame = relay.get_crash_notifier().get_blame(identity);
-  if (blame == CrashNotifier::Blame::kCertain) {
+  const CrashNotifier::CrashAttribution attribution =
+      relay.get_crash_notifier().get_crash_attribution(identity);
+  if (attribution == CrashNotifier::CrashAttribution::kCertain) {
     throw make_unknown_outcome_error(
         "The primary crashed while it ran this request, which is therefore not repeated.");
   }
-  session.resumption.may_crash_primary |= blame == CrashNotifier::Blame::kPossible;
+  session.resumption.may_crash_primary |= attribution == CrashNotifier::CrashAttribution::kPossible;
   if (!wait_for_appended_commits(node, term)) {
     return std::nullopt;
   }

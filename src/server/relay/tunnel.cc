@@ -35,9 +35,8 @@ void copy_bytes(runtime::Transport& source, runtime::Transport& target) {
     target.shut_down();
   };
   std::string buffer(size_t{64} << 10, '\0');
-  while (const size_t size =
-             source.read_some(buffer, make_deadline(gateway::Link::kSilenceTimeout))) {
-    target.write_all({buffer.data(), size}, make_deadline(gateway::Link::kSilenceTimeout));
+  while (const size_t size = source.read_some(buffer, make_deadline(gateway::Link::kIdleTimeout))) {
+    target.write_all({buffer.data(), size}, make_deadline(gateway::Link::kIdleTimeout));
     runtime::yield_if_due(runtime::Interrupts::kFatalOnly);
   }
 }

@@ -36,7 +36,7 @@ TransactionBlock::TransactionBlock(Session& session)
 
 void TransactionBlock::restore_lost_block(bool is_reported, std::optional<TransactionModes> modes) {
   begin();
-  fail(make_lost_transaction_error());
+  mark_failed(make_lost_transaction_error());
   is_lost_ = true;
   has_unreported_loss_ = !is_reported;
   lost_modes_ = std::move(modes);
@@ -271,7 +271,7 @@ void TransactionBlock::end_transaction(bool is_committed) {
   session_.apply_settings();
 }
 
-void TransactionBlock::fail(const Error& error) {
+void TransactionBlock::mark_failed(const Error& error) {
   has_unreported_loss_ = false;
   if (state_ == State::kIdle || state_ == State::kFailed) {
     return;

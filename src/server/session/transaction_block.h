@@ -83,7 +83,7 @@ class TransactionBlock {
 
   // Handles an error: an explicit block becomes failed, and an implicit transaction rolls back.
   // Returns when the error may be sent to the client.
-  void fail(const Error& error);
+  void mark_failed(const Error& error);
 
   // The last two throw 3B001 for an unknown name.
   void create_savepoint(std::string name);

@@ -175,7 +175,7 @@ class SubscriptionStatement {
       subscription_ = *std::move(subscription);
       return true;
     }
-    ddl_context_.throw_unless_tolerated(
+    ddl_context_.throw_or_send_notice(
         statement_["missing_ok"].get_boolean(),
         Error(sql_state::kUndefinedObject, "subscription \"{}\" does not exist", name));
     return false;

@@ -16,7 +16,7 @@ CursorPtr execute_checkpoint(Session& session, const NodePtr& /*statement*/) {
   if (!session.is_superuser()) {
     throw Error(sql_state::kInsufficientPrivilege, "must be superuser to do CHECKPOINT");
   }
-  session.get_node().checkpoint();
+  session.get_node().run_checkpoint();
   return make_result("CHECKPOINT");
 }
 

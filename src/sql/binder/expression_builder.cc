@@ -173,7 +173,9 @@ void fold_cast(Expression& constant, types::Type type, CastContext context, Bind
 // The operators of oidvector ignore the lower bound, which is 0 for a literal and 1 for ARRAY[...].
 // A slice always starts at 1, and matches no stored key, which includes the bound.
 void normalize_vector_operands(Expression& call) {
-  const auto is_vector = [](const Expression& each) { return each.type.oid == types::kOidVector; };
+  const auto is_vector = [](const Expression& operand) {
+    return operand.type.oid == types::kOidVector;
+  };
   if (call.function->is_operator() && call.type.oid == types::kBool &&
       std::ranges::all_of(call.arguments, is_vector)) {
     for (Expression& operand : call.arguments) {

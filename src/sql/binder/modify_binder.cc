@@ -85,9 +85,9 @@ std::optional<Expression> bind_target_condition(const Node& node, const ModifyTa
                                                 Scope& scope) {
   std::optional<Expression> condition = bind_clause(node["whereClause"], {"WHERE"}, scope);
   const bool is_hidden =
-      std::ranges::any_of(scope.state.secured_references, [&](const SecuredReference& each) {
-        return each.table_oid == target.table->oid && each.view_oid == kInvalidOid &&
-               each.is_hidden;
+      std::ranges::any_of(scope.state.secured_references, [&](const SecuredReference& reference) {
+        return reference.table_oid == target.table->oid && reference.view_oid == kInvalidOid &&
+               reference.is_hidden;
       });
   return is_hidden ? make_boolean(false) : std::move(condition);
 }

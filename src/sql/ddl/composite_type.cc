@@ -102,8 +102,8 @@ void apply_field_command(const Node& command, catalog::CompositeType& type, Cont
   if (kind == "AT_AddColumn") {
     type.columns.push_back(read_field(command["def"], type, context));
   } else if (field == nullptr) {
-    context.throw_unless_tolerated(command["missing_ok"].get_boolean(),
-                                   make_missing_field_error(type, name));
+    context.throw_or_send_notice(command["missing_ok"].get_boolean(),
+                                 make_missing_field_error(type, name));
   } else if (kind == "AT_AlterColumnType") {
     field->type = read_field_type(name, command["def"], context);
   } else {

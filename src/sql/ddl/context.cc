@@ -98,8 +98,8 @@ void Context::create_temporary_schema() {
   }
 }
 
-void Context::throw_unless_tolerated(bool is_tolerated, const Error& error) {
-  if (!is_tolerated) {
+void Context::throw_or_send_notice(bool is_notice, const Error& error) {
+  if (!is_notice) {
     throw error;
   }
   has_skipped_object_ = true;
@@ -186,7 +186,7 @@ catalog::Relation Context::open_relation(const QualifiedName& name,
     locked_oid = oid;
   }
   const bool is_qualified = !name.schema_name.empty();
-  throw_unless_tolerated(
+  throw_or_send_notice(
       is_missing_ok,
       is_qualified && get_catalog().find_schema(name.schema_name) == nullptr
           ? Error(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name.schema_name)
@@ -263,8 +263,8 @@ bool Context::reserve_relation_name(Oid schema_oid, std::string_view name, bool 
   get_authorizer().check_privilege(schema_oid, privilege::kCreate);
   lock_name(schema_oid, name, LockMode::kAccessExclusive);
   if (get_catalog().find_composite_type(schema_oid, name) != nullptr) {
-    throw_unless_tolerated(
-        is_duplicate_ok, Error(sql_state::kDuplicateTable, "relation \"{}\" already exists", name));
+    throw_or_send_notice(is_duplicate_ok,
+                         Error(sql_state::kDuplicateTable, "relation \"{}\" already exists", name));
     return false;
   }
   if (get_catalog().find_enum(schema_oid, name) != nullptr ||
@@ -274,8 +274,8 @@ bool Context::reserve_relation_name(Oid schema_oid, std::string_view name, bool 
   if (!get_catalog().find_relation(schema_oid, name)) {
     return true;
   }
-  throw_unless_tolerated(is_duplicate_ok,
-                         Error(sql_state::kDuplicateTable, "relation \"{}\" already exists", name));
+  throw_or_send_notice(is_duplicate_ok,
+                       Error(sql_state::kDuplicateTable, "relation \"{}\" already exists", name));
   return false;
 }
 

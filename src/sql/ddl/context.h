@@ -63,8 +63,8 @@ class Context {
   void drop_object(Oid oid) { apply_change(catalog::make_drop_change(oid)); }
   void create_temporary_schema();
 
-  // Throws `error`, or for IF [NOT] EXISTS (`is_tolerated`) sends it as a notice.
-  void throw_unless_tolerated(bool is_tolerated, const Error& error);
+  // Throws `error`, or for IF [NOT] EXISTS (`is_notice`) sends it as a notice.
+  void throw_or_send_notice(bool is_notice, const Error& error);
   // True once that has sent a notice, after which a part of the statement stays unread.
   bool has_skipped_object() const { return has_skipped_object_; }
 

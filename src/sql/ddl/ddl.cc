@@ -49,7 +49,7 @@ std::string execute_create_schema(const Node& statement, Context& context) {
     context.put_object(catalog::Schema{oid, name});
     ddl::initialize_access(oid, owner.oid, context);
   } else {
-    context.throw_unless_tolerated(
+    context.throw_or_send_notice(
         statement["if_not_exists"].get_boolean(),
         Error(sql_state::kDuplicateSchema, "schema \"{}\" already exists", name));
   }

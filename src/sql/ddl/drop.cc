@@ -55,7 +55,8 @@ std::vector<Oid> add_partitions(const std::vector<Oid>& oids, Context& context) 
     }
     std::ranges::copy_if(
         lock_partition_tree(oid, LockMode::kAccessExclusive, context) | std::views::reverse,
-        std::back_inserter(result), [&](Oid each) { return seen_oids.insert(each).second; });
+        std::back_inserter(result),
+        [&](Oid table_oid) { return seen_oids.insert(table_oid).second; });
   }
   return result;
 }
@@ -124,7 +125,7 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
   context.lock_name(kInvalidOid, name, LockMode::kAccessExclusive);
   const catalog::Schema* schema = find_owned_schema();
   if (schema == nullptr) {
-    context.throw_unless_tolerated(
+    context.throw_or_send_notice(
         is_missing_ok, Error(sql_state::kInvalidSchemaName, "schema \"{}\" does not exist", name));
     return;
   }
@@ -229,7 +230,7 @@ std::string execute_drop(const Node& statement, Context& context) {
         drop_domain(*domain, is_cascade, context);
       } else if (kind == "DOMAIN") {
         const Error error = make_missing_domain_error(object["names"], context);
-        context.throw_unless_tolerated(
+        context.throw_or_send_notice(
             is_missing_ok && error.get_state() == sql_state::kUndefinedObject, error);
       } else if (const auto* composite =
                      open_composite_type(object["names"], LockMode::kAccessExclusive, context)) {

@@ -160,7 +160,7 @@ const catalog::Enum* open_enum(const Node& names, LockMode mode, Context& contex
           name.schema_name, name.name, context.get_session().get_search_path()) != kInvalidOid) {
     throw Error(sql_state::kWrongObjectType, "{} is not an enum", name.name);
   }
-  context.throw_unless_tolerated(
+  context.throw_or_send_notice(
       is_missing_ok, Error(sql_state::kUndefinedObject, "type \"{}\" does not exist", name.name));
   return nullptr;
 }
@@ -189,7 +189,7 @@ std::string execute_alter_enum(const Node& statement, Context& context) {
   catalog::Enum type = *open_enum(statement["typeName"], LockMode::kShareUpdateExclusive, context);
   const std::string& label = statement["newVal"].get_string();
   if (type.find_label(label) != nullptr) {
-    context.throw_unless_tolerated(
+    context.throw_or_send_notice(
         statement["skipIfNewValExists"].get_boolean(),
         Error(sql_state::kDuplicateObject, "enum label \"{}\" already exists", label));
     return "ALTER TYPE";

@@ -60,8 +60,8 @@ std::string execute_create_extension(const Node& statement, Context& context) {
   const bool is_duplicate_ok = statement["if_not_exists"].get_boolean();
   // Every Rails schema that was dumped from PostgreSQL has this statement.
   if (name == "plpgsql") {
-    context.throw_unless_tolerated(is_duplicate_ok, Error(sql_state::kDuplicateObject,
-                                                          "extension \"plpgsql\" already exists"));
+    context.throw_or_send_notice(is_duplicate_ok, Error(sql_state::kDuplicateObject,
+                                                        "extension \"plpgsql\" already exists"));
     return "CREATE EXTENSION";
   }
   const AvailableExtension* available = find_available_extension(name);
@@ -77,8 +77,8 @@ std::string execute_create_extension(const Node& statement, Context& context) {
     lock_extension(name, kChangeLockMode, context);
   }
   if (is_installed()) {
-    context.throw_unless_tolerated(is_duplicate_ok, Error(sql_state::kDuplicateObject,
-                                                          "extension \"{}\" already exists", name));
+    context.throw_or_send_notice(is_duplicate_ok, Error(sql_state::kDuplicateObject,
+                                                        "extension \"{}\" already exists", name));
     return "CREATE EXTENSION";
   }
   const auto options = read_options(statement["options"]);
@@ -111,7 +111,7 @@ InstalledExtension open_extension(const std::string& name, Context& context, boo
   lock_extension(name, kChangeLockMode, context);
   const InstalledExtension installed = find_owned_extension();
   if (installed.extension == nullptr) {
-    context.throw_unless_tolerated(is_missing_ok, make_missing_extension_error(name));
+    context.throw_or_send_notice(is_missing_ok, make_missing_extension_error(name));
   } else {
     lock_schema_contents(installed.schema->oid, context);
   }

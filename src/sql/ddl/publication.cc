@@ -263,8 +263,8 @@ const Publication* open_publication(std::string_view name, Context& context, boo
   context.lock_publications();
   const Publication* publication = context.get_catalog().find_publication(name);
   if (publication == nullptr) {
-    context.throw_unless_tolerated(is_missing_ok, Error(sql_state::kUndefinedObject,
-                                                        "publication \"{}\" does not exist", name));
+    context.throw_or_send_notice(is_missing_ok, Error(sql_state::kUndefinedObject,
+                                                      "publication \"{}\" does not exist", name));
   } else {
     context.get_authorizer().check_privilege(publication->oid, privilege::kOwnership);
   }

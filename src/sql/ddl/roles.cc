@@ -275,7 +275,7 @@ std::string execute_drop_role(const Node& statement, Context& context) {
     if (const Role* role = find_role(context.get_catalog(), name)) {
       drop_role(*role, context);
     } else {
-      context.throw_unless_tolerated(
+      context.throw_or_send_notice(
           statement["missing_ok"].get_boolean(),
           Error(sql_state::kUndefinedObject, "role \"{}\" does not exist", name));
     }

@@ -242,15 +242,15 @@ void read_definition(const Node& statement, Routine& routine, Context& context) 
 
 // Callers that exist must keep their meaning.
 void check_replacement(const Routine& old_routine, const Routine& routine) {
-  const auto list_parameters = [](const Routine& each, bool are_inputs) {
-    std::vector<RoutineParameter> parameters = each.parameters;
+  const auto list_parameters = [](const Routine& definition, bool are_inputs) {
+    std::vector<RoutineParameter> parameters = definition.parameters;
     std::erase_if(parameters, [&](const RoutineParameter& parameter) {
       return are_inputs ? !parameter.is_input() : !parameter.is_output();
     });
     return parameters;
   };
-  const auto get_field = [](const RoutineParameter& each) {
-    return std::tie(each.name, each.type_oid);
+  const auto get_field = [](const RoutineParameter& parameter) {
+    return std::tie(parameter.name, parameter.type_oid);
   };
   require_definition(
       old_routine.result_type_oid == routine.result_type_oid &&
@@ -311,8 +311,9 @@ const Routine* resolve_routine(const Node& signature, Context& context, bool is_
       for (const Node& type_name : signature["objargs"]) {
         input_types.push_back(resolve_signature_type(type_name, context));
       }
-      std::erase_if(routines,
-                    [&](const Routine* each) { return each->list_input_types() != input_types; });
+      std::erase_if(routines, [&](const Routine* candidate) {
+        return candidate->list_input_types() != input_types;
+      });
     }
     if (routines.empty() && (name.schema_name.empty() || name.schema_name == "pg_catalog") &&
         !is_missing_ok && context.get_session().get_functions().has_function(name.name)) {
@@ -322,7 +323,7 @@ const Routine* resolve_routine(const Node& signature, Context& context, bool is_
       throw Error(sql_state::kUndefinedFunction, "function {} does not exist", name.name);
     }
   } catch (const Error& error) {
-    context.throw_unless_tolerated(is_missing_ok, error);
+    context.throw_or_send_notice(is_missing_ok, error);
     return nullptr;
   }
   if (routines.size() > 1) {

@@ -200,7 +200,7 @@ StandaloneExpression TableEditor::bind_default(catalog::Column& column) {
 std::vector<const Node*> TableEditor::add_column(const Node& definition, bool is_duplicate_ok) {
   const std::string& name = definition["colname"].get_string();
   if (table_.find_column(name) != nullptr) {
-    context_.throw_unless_tolerated(is_duplicate_ok, make_duplicate_column_error(table_, name));
+    context_.throw_or_send_notice(is_duplicate_ok, make_duplicate_column_error(table_, name));
     return {};
   }
   catalog::Column column{name, get_next_column_number(table_.columns),
@@ -283,7 +283,7 @@ void TableEditor::drop_column_sequences(catalog::AttributeNumber number, bool is
 
 void TableEditor::drop_column(const std::string& name, bool is_missing_ok, bool is_cascade) {
   if (table_.find_column(name) == nullptr) {
-    context_.throw_unless_tolerated(is_missing_ok, make_missing_column_error(table_, name));
+    context_.throw_or_send_notice(is_missing_ok, make_missing_column_error(table_, name));
     return;
   }
   const catalog::AttributeNumber number = require_column(table_, name).number;

@@ -271,7 +271,7 @@ void TableEditor::add_key(const Node& constraint, const std::vector<std::string>
 
 void TableEditor::drop_constraint(const std::string& name, bool is_missing_ok, bool is_cascade) {
   if (!table_.has_constraint(name)) {
-    context_.throw_unless_tolerated(
+    context_.throw_or_send_notice(
         is_missing_ok,
         Error(sql_state::kUndefinedObject, "constraint \"{}\" of relation \"{}\" does not exist",
               name, table_.name));

@@ -62,7 +62,7 @@ std::vector<std::string> TableEditor::list_generated_dependents(
 void TableEditor::drop_generation_expression(const std::string& name, bool is_missing_ok) {
   catalog::Column& column = get_mutable_column(name);
   if (!column.is_generated()) {
-    context_.throw_unless_tolerated(
+    context_.throw_or_send_notice(
         is_missing_ok,
         Error(sql_state::kObjectNotInPrerequisiteState,
               R"(column "{}" of relation "{}" is not a generated column)", name, table_.name));

@@ -47,7 +47,7 @@ void TableEditor::alter_identity(const std::string& name, const Node& options) {
 void TableEditor::drop_identity(const std::string& name, bool is_missing_ok) {
   catalog::Column& column = get_mutable_column(name);
   if (column.identity == catalog::Identity::kNone) {
-    context_.throw_unless_tolerated(
+    context_.throw_or_send_notice(
         is_missing_ok, make_column_state_error(table_, column, "is not an identity column"));
     return;
   }

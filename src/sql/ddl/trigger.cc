@@ -146,7 +146,8 @@ Error make_duplicate_trigger_error(const Table& table, std::string_view name) {
 
 // Replaces the trigger with the OID of `trigger`, if there is one.
 void put_trigger(Table table, Trigger trigger, Context& context) {
-  std::erase_if(table.triggers, [&](const Trigger& each) { return each.oid == trigger.oid; });
+  std::erase_if(table.triggers,
+                [&](const Trigger& existing) { return existing.oid == trigger.oid; });
   if (trigger.constraint_oid != kInvalidOid) {
     check_constraint_name(table, trigger.name);
   }
@@ -215,7 +216,7 @@ void drop_trigger(std::vector<std::string> names, bool is_missing_ok, Context& c
     return;
   }
   if (!relation.is_table() || relation.table->find_trigger(name) == nullptr) {
-    context.throw_unless_tolerated(
+    context.throw_or_send_notice(
         is_missing_ok,
         Error(sql_state::kUndefinedObject, R"(trigger "{}" for {} "{}" does not exist)", name,
               is_missing_ok ? "relation" : "table", names.back()));

@@ -29,8 +29,8 @@ std::vector<RequiredPrivilege> list_required_privileges(const BoundStatement& st
   const auto add_target = [&](const ModifyTarget& target, Privileges privilege, bool is_read) {
     // Each reference to a table has its own entry, so any other reference still needs SELECT.
     if (!is_read) {
-      required.erase(std::ranges::find_if(required, [&](const RequiredPrivilege& each) {
-        return each.object_oid == target.table->oid && each.view_oid == kInvalidOid;
+      required.erase(std::ranges::find_if(required, [&](const RequiredPrivilege& privilege) {
+        return privilege.object_oid == target.table->oid && privilege.view_oid == kInvalidOid;
       }));
     }
     required.push_back({target.table->oid, privilege});

@@ -26,7 +26,7 @@ bool merge_worker_rows(const Aggregate& aggregate, RowStream& rows, GroupTable& 
   const auto should_merge = [&] {
     return std::exchange(memory_size, worker.get_memory_size()) < worker.get_memory_size() &&
            (memory_size > ParallelScan::get_worker_memory_limit() ||
-            OperatorMemory(worker).is_scarce());
+            OperatorMemory(worker).is_memory_low());
   };
   do {
     partial_groups.add_row();

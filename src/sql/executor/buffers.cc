@@ -46,7 +46,7 @@ size_t estimate_row_size(std::span<const types::Value> values) {
   return size;
 }
 
-bool OperatorMemory::is_scarce() const {
+bool OperatorMemory::is_memory_low() const {
   return total_.get_size() > get_statement_memory_limit() / 2 ||
          (total_.get_size() > kMinSmallStatementLimit / 2 &&
           get_reserved_work_memory() > get_statement_memory_limit());

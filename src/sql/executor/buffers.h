@@ -33,7 +33,7 @@ class OperatorMemory {
 
   size_t get_size() const { return size_; }
   // True if the statement or the node has used so much that an optional cache should not grow.
-  bool is_scarce() const;
+  bool is_memory_low() const;
 
   // Returns false, and changes nothing, past the statement's limit or the node's.
   [[nodiscard]] bool try_add_bytes(size_t size);

@@ -440,16 +440,18 @@ class Enforcer {
     for (auto next = std::ranges::find_if(*unlocked, is_affected); next != unlocked->end();
          next = std::ranges::find_if(*unlocked, is_affected)) {
       const catalog::TablePtr child = next->child;
-      const bool may_write = std::ranges::any_of(*unlocked, [&](const Reference& each) {
-        return each.child == child &&
-               (writes_child(each.key->delete_action) || writes_child(each.key->update_action));
+      const bool may_write = std::ranges::any_of(*unlocked, [&](const Reference& reference) {
+        return reference.child == child && (writes_child(reference.key->delete_action) ||
+                                            writes_child(reference.key->update_action));
       });
-      std::erase_if(*unlocked, [&](const Reference& each) { return each.child == child; });
+      std::erase_if(*unlocked,
+                    [&](const Reference& reference) { return reference.child == child; });
       append_all(open_table(child->oid, may_write ? LockMode::kRowExclusive : LockMode::kRowShare),
                  references);
     }
     if (references.size() > old_count) {
-      std::ranges::sort(references, {}, [](const Reference& each) { return each.key->oid; });
+      std::ranges::sort(references, {},
+                        [](const Reference& reference) { return reference.key->oid; });
     }
   }
 

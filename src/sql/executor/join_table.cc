@@ -28,7 +28,7 @@ JoinTable::JoinTable(const Expressions& keys, const Variables& variables, Execut
       chains_(execution) {}
 
 bool JoinTable::is_too_large() const {
-  return get_memory_size() > get_statement_memory_limit() / 4 || memory_.is_scarce();
+  return get_memory_size() > get_statement_memory_limit() / 4 || memory_.is_memory_low();
 }
 
 // Sets key_ and values_. A key with a NULL becomes empty, which no probe of its width equals.

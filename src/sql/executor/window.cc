@@ -239,8 +239,8 @@ RowStream Window::open_stream(Execution& execution) const {
     }
     std::vector<PartitionEvaluator> evaluators;
     evaluators.reserve(calls.size());
-    for (const WindowCall* each : calls) {
-      evaluators.emplace_back(*this, *each, partition, execution);
+    for (const WindowCall* window_call : calls) {
+      evaluators.emplace_back(*this, *window_call, partition, execution);
     }
     for (size_t i = 0; i < partition.rows.size(); ++i) {
       std::ranges::for_each(evaluators, &PartitionEvaluator::advance);

@@ -106,8 +106,8 @@ bool bind_types(Candidate& candidate, std::span<const Type> inputs) {
 // without VARIADIC.
 bool is_hidden(const Candidate& candidate, std::span<const Candidate> earlier_candidates) {
   const Function& function = *candidate.function;
-  const auto get_schema_oid = [](const Function& each) {
-    return each.routine != nullptr ? each.routine->schema_oid : kInvalidOid;
+  const auto get_schema_oid = [](const Function& overload) {
+    return overload.routine != nullptr ? overload.routine->schema_oid : kInvalidOid;
   };
   return std::ranges::any_of(earlier_candidates, [&](const Candidate& earlier) {
     return (get_schema_oid(function) != get_schema_oid(*earlier.function) ||

@@ -134,7 +134,7 @@ class JoinList {
       runtime::yield_if_due();
       old_size = connected.size();
       for (const std::set<size_t>& link : links_) {
-        if (std::ranges::any_of(link, [&](size_t each) { return connected.contains(each); })) {
+        if (std::ranges::any_of(link, [&](size_t member) { return connected.contains(member); })) {
           connected.insert(link.lower_bound(min_index), link.end());
         }
       }

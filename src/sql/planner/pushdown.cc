@@ -280,8 +280,8 @@ void push_into_item(FromItem& item, Expressions conditions) {
   if (item.kind == FromKind::kBarrier) {
     // A subquery evaluates a fallible condition after its own, and any other one among them.
     const bool accepts_fallible = !item.condition && item.children[0].query;
-    std::erase_if(conditions, [&](const Expression* each) {
-      return is_infallible(*each) ? allocates_value(*each) : !accepts_fallible;
+    std::erase_if(conditions, [&](const Expression* conjunct) {
+      return is_infallible(*conjunct) ? allocates_value(*conjunct) : !accepts_fallible;
     });
   }
   Conditions guards;
@@ -290,8 +290,9 @@ void push_into_item(FromItem& item, Expressions conditions) {
     if (item.is_nullable_child(i)) {
       VariableSet variables;
       collect_variables(item.children[i], variables);
-      std::erase_if(child_conditions,
-                    [&](const Expression* each) { return !rejects_nulls(*each, variables); });
+      std::erase_if(child_conditions, [&](const Expression* conjunct) {
+        return !rejects_nulls(*conjunct, variables);
+      });
     }
     if (item.condition && !item.is_nullable_child(1 - i)) {
       std::ranges::copy(split_conjunction(*item.condition), std::back_inserter(child_conditions));

@@ -28,8 +28,9 @@ bool can_change_fail(const catalog::Table& table, catalog::AttributeNumber numbe
 bool may_change_partition(const Update& update) {
   const ModifyTarget& target = update.target;
   const auto has_assigned_key = [&](const catalog::PartitionTreePtr& tree) {
-    return tree != nullptr && std::ranges::any_of(update.assignments, [&](const Assignment& each) {
-             return tree->is_key_column(target.table->columns[each.column_index].name);
+    return tree != nullptr &&
+           std::ranges::any_of(update.assignments, [&](const Assignment& assignment) {
+             return tree->is_key_column(target.table->columns[assignment.column_index].name);
            });
   };
   return has_assigned_key(target.partitions.tree) || has_assigned_key(target.enclosing_tree);

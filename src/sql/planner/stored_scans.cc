@@ -23,7 +23,7 @@ void add_item(const Usage::Path& path, StoredScans& scans) {
   bool is_repeated = false;
   for (size_t i = 0; i < path.size(); ++i) {
     runtime::yield_if_due();
-    const Usage usage = std::visit([](const auto* each) { return Usage(*each); }, path[i]);
+    const Usage usage = std::visit([](const auto* node) { return Usage(*node); }, path[i]);
     const auto is_outer = [&](VariableIndex variable) { return !usage.defines_variable(variable); };
     const auto* query = std::get_if<const Query*>(&path[i]);
     if (query == nullptr || (std::none_of(arguments.begin(), arguments.end(), is_outer) &&

@@ -164,7 +164,7 @@ std::optional<std::string> SchemaWriter::merge_change_log(const catalog::Table& 
     bool has_entry = false;
     if (row->value) {
       visit_index_entries(table, index, values, row_key, evaluator,
-                          [&](const IndexEntry& each) { has_entry |= each == entry; });
+                          [&](const IndexEntry& row_entry) { has_entry |= row_entry == entry; });
     }
     if (!has_entry) {
       writer_.remove_index_entry(index, entry);

@@ -18,7 +18,8 @@ def check_datasets(history):
         yield Violation("equal data", "the nodes do not end with one list of dataset commits")
         return
     for field in "sequence_value", "xid":
-        for value, count in collections.Counter(getattr(each, field) for each in changes).items():
+        for value, count in collections.Counter(
+                getattr(change, field) for change in changes).items():
             if value is not None and count > 1:
                 yield Violation("no repeated value", f"{count} transactions got {field} {value}")
     for name in DATASETS:
@@ -39,20 +40,21 @@ class DatasetChecker:
         self.history, self.name, self.dataset = history, name, DATASETS[name]
         self.versions = {change_id: version for change_id, dataset, version in commit_rows
                          if dataset == name}
-        self.changes = {each.id: each for each in history.select(DatasetChange)
-                        if each.dataset == name}
+        self.changes = {change.id: change for change in history.select(DatasetChange)
+                        if change.dataset == name}
         self.commits = [self.changes.get(change_id) for change_id in self.versions]
-        self.reads = [each for each in history.select(DatasetRead, SUCCESS) if each.dataset == name]
-        other_ids = {each.id for each in history.select(DatasetChange)} - self.changes.keys()
+        self.reads = [read for read in history.select(DatasetRead, SUCCESS) if read.dataset == name]
+        other_ids = {change.id for change in history.select(DatasetChange)} - self.changes.keys()
         self.streams = [
-            (stream, [each for each in stream.dataset_deliveries if each.change_id not in other_ids]
+            (stream, [delivery for delivery in stream.dataset_deliveries
+                      if delivery.change_id not in other_ids]
              ) for stream in history.select(Stream) if "datasets" in stream.publication_names]
 
     def replay_commits(self):
         """Returns the digests of the queries and those of the changes, indexed by version."""
         model, table_digests, change_digests = Model(), [], []
         for steps in itertools.chain([self.dataset.SETUP], (
-                self.dataset.plan_change(each.version, each.id) for each in self.commits)):
+                self.dataset.plan_change(commit.version, commit.id) for commit in self.commits)):
             change_digests.append(model.apply_steps(steps))
             table_digests.append([model.tables[table].format_digest()
                                   for table, _ in self.dataset.QUERIES])
@@ -81,10 +83,10 @@ class DatasetChecker:
 
     def check_read_versions(self):
         known_versions = RunningMaximum(
-            [(each.end_time, each.version) for each in self.reads + self.commits
-             if each.outcome == SUCCESS]
-            + [(each.time, self.versions.get(each.change_id, 0))
-               for _, deliveries in self.streams for each in deliveries])
+            [(operation.end_time, operation.version) for operation in self.reads + self.commits
+             if operation.outcome == SUCCESS]
+            + [(delivery.time, self.versions.get(delivery.change_id, 0))
+               for _, deliveries in self.streams for delivery in deliveries])
         for read in self.reads:
             if read.is_final and read.version != len(self.commits):
                 yield Violation("equal data", f"{read} is not version {len(self.commits)}")
@@ -112,15 +114,17 @@ class DatasetChecker:
 
     def check_slot_contents(self):
         """A slot has each version from its creation or snapshot to its last delivered transfer."""
-        transfer_times = {each.id: each.commit_time for each in self.history.select(Transfer)}
-        commit_times = [each.commit_time for each in self.commits]
+        transfer_times = {transfer.id: transfer.commit_time
+                          for transfer in self.history.select(Transfer)}
+        commit_times = [commit.commit_time for commit in self.commits]
         acknowledged_versions = RunningMaximum(
-            (each.end_time, each.version) for each in self.commits if each.outcome == SUCCESS)
+            (commit.end_time, commit.version) for commit in self.commits
+            if commit.outcome == SUCCESS)
         snapshot_versions = {read.slot: read.version for read in self.reads}
         slot_versions, last_times = collections.defaultdict(set), collections.defaultdict(float)
         for stream, deliveries in self.streams:
             slot_versions[stream.slot].update(
-                filter(None, (self.versions.get(each.change_id) for each in deliveries)))
+                filter(None, (self.versions.get(delivery.change_id) for delivery in deliveries)))
             for delivery in stream.deliveries[-1:]:
                 last_times[stream.slot] = max(last_times[stream.slot],
                                               transfer_times.get(delivery.transfer_id) or 0)

@@ -35,7 +35,7 @@ class StockChecker:
 
     def __init__(self, history, final_rows):
         self.history = history
-        self.movements = {each.id: each for each in history.select(Movement)}
+        self.movements = {movement.id: movement for movement in history.select(Movement)}
         self.item_commits = {item: ids for item, _, _, ids, *_ in final_rows}
         self.committed_ids = set().union(*self.item_commits.values())
         self.rows = [(read, *row[:4]) for read in history.select(StockRead, SUCCESS)
@@ -61,8 +61,8 @@ class StockChecker:
                                 f"{read} differs from the sums {self._sum_movements(ids)}")
 
     def check_visibility(self):
-        known_times = {each.id: each.end_time for each in self.movements.values()
-                       if each.outcome == SUCCESS}
+        known_times = {movement.id: movement.end_time for movement in self.movements.values()
+                       if movement.outcome == SUCCESS}
         for read, _, _, _, ids in self.rows:
             for movement_id in set(ids) - {read.movement_id}:
                 if (movement_id not in self.committed_ids
@@ -71,15 +71,16 @@ class StockChecker:
                 known_times[movement_id] = min(known_times.get(movement_id, math.inf),
                                                read.end_time)
         for read, item, _, _, ids in self.rows:
-            expected_ids = {each for each in self.item_commits.get(item, []) if read.is_on_primary
-                            and known_times.get(each, math.inf) < read.start_time}
+            expected_ids = {movement_id for movement_id in self.item_commits.get(item, [])
+                            if read.is_on_primary
+                            and known_times.get(movement_id, math.inf) < read.start_time}
             if missing_ids := (expected_ids | {read.movement_id}) - {None, *ids}:
                 yield Violation("no stale read", f"{read} lacks the movements {missing_ids}")
 
     def check_replicated_stock(self):
         """A consumer has the final row of each item whose commits all preceded its comparison."""
-        end_times = {item: max((each.end_time if each.outcome == SUCCESS else math.inf
-                                for each in map(self.movements.get, ids)), default=0)
+        end_times = {item: max((movement.end_time if movement.outcome == SUCCESS else math.inf
+                                for movement in map(self.movements.get, ids)), default=0)
                      for item, ids in self.item_commits.items()}
         sums = {item: self._sum_movements(ids) for item, ids in self.item_commits.items()}
         for comparison in self.history.select(ReplicaComparison):
@@ -91,16 +92,16 @@ class StockChecker:
                                     f"{item}; expected {sums.get(item)}")
 
     def _sum_movements(self, ids):
-        return (INITIAL_QUANTITY + sum(self.movements[each].amount for each in ids
-                                       if each in self.movements), len(ids))
+        return (INITIAL_QUANTITY + sum(self.movements[movement_id].amount for movement_id in ids
+                                       if movement_id in self.movements), len(ids))
 
 
 def check_triggers(history):
     """A movement has each trigger's effects once, and the deferred one's only at its commit."""
     for read in history.select(StockRead, SUCCESS):
         for _, _, _, movement_ids, audit_count, audit_ids in read.rows:
-            ids = [each for each in movement_ids if each % AUDIT_INTERVAL == 0]
-            deferred_ids = [-each for each in ids if each != read.movement_id]
+            ids = [movement_id for movement_id in movement_ids if movement_id % AUDIT_INTERVAL == 0]
+            deferred_ids = [-movement_id for movement_id in ids if movement_id != read.movement_id]
             if (audit_count, sorted(audit_ids)) != (len(deferred_ids), sorted(ids + deferred_ids)):
                 yield Violation("triggers", f"{read} has other audit rows than its movements")
 
@@ -145,7 +146,7 @@ def check_replica_streams(history):
 
 
 def check_replica_errors(history):
-    creation_times = {each.slot: each.start_time for each in history.select(Creation)}
+    creation_times = {creation.slot: creation.start_time for creation in history.select(Creation)}
     disk_faults = [fault for fault in history.select(Fault) if fault.is_disk_filled]
     for stream in history.select(ReplicaStream):
         if stream.is_slot_invalidated() and not any(

@@ -245,7 +245,8 @@ def run_round(workload):
                          for _ in range(WRITER_COUNT)),
                        *(executor.submit(each.consume_until, is_finished) for each in replicas)]:
             future.result()
-        list(executor.map(lambda each: retry_on_primary(workload, each.compare_rows), replicas))
+        list(executor.map(lambda replica: retry_on_primary(workload, replica.compare_rows),
+                          replicas))
     retry_on_primary(workload, drop_slots)
 
 

@@ -96,7 +96,7 @@ void SimulatedCluster::Node::send_message(NodeId recipient_id, Message message) 
   if (const auto* reply = std::get_if<VoteReply>(&message);
       reply != nullptr && reply->is_granted && reply->request.kind != VoteKind::kPreVote) {
     EXPECT_EQ(disk.state.voted_for, recipient_id) << "node " << id << " has not saved its vote";
-    EXPECT_EQ(witness.voted_for, recipient_id);
+    EXPECT_EQ(boot_state.voted_for, recipient_id);
   }
   const bool is_heartbeat = std::holds_alternative<Heartbeat>(message);
   if (is_heartbeat) {
@@ -275,7 +275,7 @@ void SimulatedCluster::start_node(NodeId id) {
                                     .demotion_timeout = demotion_timeout_};
   Node& node = get_node(id);
   node.committed_count = node.disk.saved_commit_count;
-  node.consensus.emplace(configuration, node, node.witness, node.disk.state,
+  node.consensus.emplace(configuration, node, node.boot_state, node.disk.state,
                          SimulatedDisk::kFirstLsn + node.committed_count, now_);
   restore_connections(id);
 }
@@ -307,7 +307,7 @@ void SimulatedCluster::crash_node(NodeId id) {
 
 void SimulatedCluster::power_off_node(NodeId id) {
   crash_node(id);
-  get_node(id).witness = {};
+  get_node(id).boot_state = {};
 }
 
 void SimulatedCluster::replace_disk(NodeId id, SimulatedDisk disk) {

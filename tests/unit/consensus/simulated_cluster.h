@@ -79,7 +79,7 @@ class SimulatedCluster {
     SimulatedDisk disk;
     // The highest position in each term that a disk of the node has reported as synced.
     mutable std::map<Term, Lsn> synced_lsns;
-    Witness witness;
+    BootScopedState boot_state;
     bool has_replaced_disk = false;                // Until the node is a voter again.
     std::optional<Consensus> consensus;            // nullopt while the node is down.
     FormatVersion version = kNewestFormatVersion;  // What its connections offer.
@@ -140,7 +140,7 @@ class SimulatedCluster {
   void start_node(NodeId id);
   // Loses the unflushed records and closes the node's connections.
   void crash_node(NodeId id);
-  // Also loses the node's Witness.
+  // Also loses the node's BootScopedState.
   void power_off_node(NodeId id);
   // The node must be down.
   void replace_disk(NodeId id, SimulatedDisk disk);

@@ -67,7 +67,7 @@ TEST_F(ClusterTest, CommitLsnSurvivesAReboot) {
     node.stop();
   }
   TestNode& node = get_node(3);
-  WitnessFile::remove_file(node.options);
+  BootStateFile::remove_file(node.options);
   node.start();
   EXPECT_THAT(node.read_committed_payloads(), ElementsAre("a"));
 
@@ -76,18 +76,18 @@ TEST_F(ClusterTest, CommitLsnSurvivesAReboot) {
   EXPECT_EQ(CommitFile(node.options.directory, *node.wal).get_lsn(), kInvalidLsn);
 }
 
-TEST_F(ClusterTest, WitnessProvesNothingAboutADirectoryThatRelease1MayHaveUsed) {
+TEST_F(ClusterTest, BootStateProvesNothingAboutADirectoryThatRelease1MayHaveUsed) {
   const Options& options = get_node(1).options;
   std::filesystem::create_directories(options.directory);
   wal::Wal wal({.directory = directory.get_path() / "wal"});
   wal.get_flush_watermark().wait_for(wal.begin_term(1).end_lsn);
-  const auto reopen_witness = [&] {
-    return std::exchange(WitnessFile(options, wal).get_witness().is_complete, true);
+  const auto reopen_boot_state = [&] {
+    return std::exchange(BootStateFile(options, wal).get_boot_state().is_complete, true);
   };
-  EXPECT_FALSE(reopen_witness());
-  EXPECT_FALSE(reopen_witness());
+  EXPECT_FALSE(reopen_boot_state());
+  EXPECT_FALSE(reopen_boot_state());
   wal.get_flush_watermark().wait_for(wal.append_cluster_version(kOldestPeerVersion, 1).end_lsn);
-  EXPECT_TRUE(reopen_witness());
+  EXPECT_TRUE(reopen_boot_state());
 }
 
 TEST(RecordValidationTest, RejectsRecordsThatWouldCorruptTheTermHistory) {

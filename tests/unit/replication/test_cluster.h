@@ -8,9 +8,9 @@
 #include <algorithm>
 #include <deque>
 
+#include "replication/boot_state_file.h"
 #include "replication/replicator.h"
 #include "replication/reseed.h"
-#include "replication/witness_file.h"
 #include "tests/unit/common/test_support.h"
 #include "wal/reader.h"
 
@@ -36,7 +36,7 @@ class TestNode final : public Listener {
   explicit TestNode(Options node_options) : options(std::move(node_options)) {}
   ~TestNode() override {
     stop();
-    WitnessFile::remove_file(options);
+    BootStateFile::remove_file(options);
   }
 
   void start() {

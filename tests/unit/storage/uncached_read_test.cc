@@ -38,7 +38,7 @@ class FileReadTest : public testing::Test {
     TableDescriptor::set_direct_read_threshold(get_machine_memory_size());
   }
 
-  // The tasks are more than the ring has entries, and of both lanes.
+  // The tasks are more than the ring has entries, and of both partitions.
   void check_concurrent_reads() {
     runtime::run_concurrently(400, [&](runtime::EventLoop&, size_t task_index) {
       if (task_index % 2 == 0) {

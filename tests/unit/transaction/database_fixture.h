@@ -95,7 +95,7 @@ class DatabaseFixture : public testing::Test {
         database->apply_record(*record);
         lsn = record->end_lsn;
       }
-      database->publish(lsn);
+      database->publish_snapshot(lsn);
       for (int count = 0; count < 2 && !is_drain_paused; ++count) {
         database->drain_overlays();
       }

@@ -38,7 +38,7 @@ struct Replica {
         database->apply_record(*record);
         lsn = record->end_lsn;
       }
-      database->publish(lsn);
+      database->publish_snapshot(lsn);
       if (random() % 8 == 0) {
         database->drain_overlays();
       }

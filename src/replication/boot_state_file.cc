@@ -1,4 +1,4 @@
-#include "replication/witness_file.h"
+#include "replication/boot_state_file.h"
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
@@ -48,7 +48,7 @@ void* map_shared_memory(const std::string& name, size_t size) {
 
 }  // namespace
 
-WitnessFile::WitnessFile(const Options& options, const wal::Wal& wal) {
+BootStateFile::BootStateFile(const Options& options, const wal::Wal& wal) {
   try {
     contents_ = static_cast<Contents*>(map_shared_memory(format_name(options), sizeof(Contents)));
   } catch (const Error& error) {
@@ -58,19 +58,20 @@ WitnessFile::WitnessFile(const Options& options, const wal::Wal& wal) {
   if (contents_->directory_checksum != checksum) {
     *contents_ = {.directory_checksum = checksum};
   }
-  // Release 0.1.0 can still open this directory, and makes promises without updating the Witness.
+  // Release 0.1.0 can still open this directory, and makes promises without updating the
+  // BootScopedState.
   if (wal.get_cluster_version() == kFormatVersion1 && wal.get_flush_position().term > 0) {
-    contents_->witness.is_complete = false;
+    contents_->boot_state.is_complete = false;
   }
 }
 
-WitnessFile::~WitnessFile() {
+BootStateFile::~BootStateFile() {
   if (contents_ != &private_contents_) {
     ::munmap(contents_, sizeof(Contents));
   }
 }
 
-void WitnessFile::remove_file(const Options& options) {
+void BootStateFile::remove_file(const Options& options) {
   ::shm_unlink(format_name(options).c_str());
 }
 

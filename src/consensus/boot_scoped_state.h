@@ -8,8 +8,8 @@ namespace walshift::consensus {
 // not in the data directory, so it tells that directory from an older copy. The process may end
 // between two stores; no mix of old and new fields claims less than was promised.
 //
-// The layout is a file format (replication/witness_file.h), and all zeros mean no knowledge.
-struct Witness {
+// The layout is a file format (replication/boot_state_file.h), and all zeros mean no knowledge.
+struct BootScopedState {
   Term term = 0;
   wal::LogPosition flush_position;  // The latest that was acknowledged or counted for a commit.
   Lsn commit_lsn = kInvalidLsn;
