@@ -3,7 +3,7 @@
 Found by an independent tester of the operator's tools (a model). `backup create` failed on a standby that lagged
 by 7 s, where 0.2.0 waits for 10 s. No release has this bug.
 
-Cause: the command uses a replication connection, and the [wait of such a login](bug-refresh-publication-omits-table.md)
+Cause: the command uses a replication connection, and the [wait of such a login](bugs/refresh-publication-omits-table.md)
 ended after 5 s.
 
 Fix: it lasts 8 s. With 10 s, the command's own connection timeout sometimes hid the refusal and its hint. Cost: a

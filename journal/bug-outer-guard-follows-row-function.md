@@ -8,7 +8,7 @@ Found by an independent tester of clients and connectors (a model). 0.2.0 has th
 **Cause.** A condition that can fail runs after a whole view or subquery, and this one counted as such.
 
 **Fix.** `json_typeof` and `jsonb_typeof` cannot fail. Any other such condition without a subquery is copied to the
-lateral functions whose source rows decide it, as it [already was](bug-outer-condition-consumes-changes.md) to
+lateral functions whose source rows decide it, as it [already was](bugs/outer-condition-consumes-changes.md) to
 volatile ones.
 
 **Cost.** Such a condition is evaluated once more for each call.

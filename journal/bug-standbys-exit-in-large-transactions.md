@@ -5,5 +5,5 @@
   attempt](extended-fault-workload.md) did not reproduce it, so no test shows it.
 - **Cause:** unknown. By reading, standbys that replay the same records can end together in three ways: the
   out-of-memory killer, a full shared disk that fails a sync or replay, and [a record that contradicts the
-  state](bug-inconsistent-record-aborts-replay.md), which now only stops replay. Only the first leaves nothing
+  state](bugs/inconsistent-record-aborts-replay.md), which now only stops replay. Only the first leaves nothing
   in the node's log.

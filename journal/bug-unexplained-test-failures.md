@@ -4,7 +4,7 @@ Listed by a review (a model) of the project's earlier work, and examined by a re
 of these tests.
 
 - **`test_corrupt_source_yields_no_backup`** failed once under load. The likely cause is RocksDB's rewrite of the
-  first table file (`bug-deleted-table-file-not-repaired.md`).
+  first table file (`bugs/deleted-table-file-not-repaired.md`).
 - **Two runs failed the stream checker** (`stream-checker.md`). They remain unexplained, and no test can show the
   cause, because their seeds and slot times were not saved. A step of the wall clock gives their exact message
   with the harness of that time, but that does not show that one occurred. The later change widens only the

@@ -72,7 +72,7 @@ cause. The figures are from a machine with a load above 100.
 
 - Two `UPDATE ... FROM (VALUES ...)` took 1.0 ms against 0.6-0.7 ms. With a rollback, the first took 0.09-0.12 ms
   against 0.28-0.31 ms. A trace showed two syncs in sequence for each commit: the only voter also syncs
-  [`wal/synced`](bug-damaged-wal-tail-dropped.md).
+  [`wal/synced`](bugs/damaged-wal-tail-dropped.md).
 - A join on an unindexed name has PostgreSQL's plan, and scans 20,000 rows in at least 2.0 ms against 1.4 ms. A
   quarter of that is `decode_row`, whose hottest instruction moves a `Value` that was just stored in parts.
   Constructing it in place showed no consistent gain in 1,500 alternating runs of three scans (minimums of 2.05, 1.54

@@ -51,7 +51,7 @@ generators are exempt. These options were compared by reasoning, not timed.
 PostgreSQL runs `EXISTS` and `IN` as joins, and its recheck after a lock wait keeps the joined row. Our
 recheck ran the subquery again, and could pair the row's new version with another row of the old snapshot.
 It now finds the first match of the old version and tests that. `NOT EXISTS` always passes PostgreSQL's
-recheck, and [now ours](bug-read-committed-recheck-differs.md).
+recheck, and [now ours](bugs/read-committed-recheck-differs.md).
 
 A related fault was found by reading: an update by key saw a row from a pending insert, while its subquery
 read a snapshot without that commit. Statements with subqueries now start from the snapshot.

@@ -65,7 +65,7 @@ read in an earlier and a later release, which agree.
 ## Left as it is
 
 - RocksDB before 8.7 can stay in a write stall with no compaction scheduled. The next section limits the damage.
-- A [quota that the kernel does not report](bug-quota-and-resource-limits.md) stops writes without first
+- A [quota that the kernel does not report](bugs/quota-and-resource-limits.md) stops writes without first
   invalidating slots.
 - A session's stack takes two mappings, so more than about 30,000 sessions need a higher `vm.max_map_count`.
 - Debian's RocksDB has its assertions enabled; one of them fired in a test that wrote to a device file.

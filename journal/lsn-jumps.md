@@ -1,7 +1,7 @@
 # LSNs jump after a loss of history
 
 **Problem.** After a restore or a forced election, new commits reused the LSNs of the lost ones. A consumer that kept
-its position and passed it to a new slot skipped commits. The [earlier checks](bug-position-from-lost-history-accepted.md)
+its position and passed it to a new slot skipped commits. The [earlier checks](bugs/position-from-lost-history-accepted.md)
 caught only an unused slot and a position inside a record. No check on the server could help a client that compares
 LSNs itself, as Debezium does to skip what it has seen.
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-[External values](external-values.md) and the fixes for [full disks](bug-backlog-fills-standby-disk.md) were written
+[External values](external-values.md) and the fixes for [full disks](bugs/backlog-fills-standby-disk.md) were written
 apart. The fixes free a slot's WAL, but a slot now also retains the values that later commits have replaced.
 
 | Gap | Found by | Fix |
