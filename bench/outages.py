@@ -22,7 +22,7 @@ from bench.peak_day.consumers import create_stream, end_stream, start_consumer, 
 from harness.checker.history import Records
 from harness.cluster import FleetCluster
 from harness.consumer import drop_slot
-from harness.experiment import Experiment
+from harness.experiment import ParallelLoadExperiment
 from harness.gateway import start_gateway
 from harness.program import (MissedTarget, add_count_option, add_subcommand, create_parser,
                              print_progress, run_program)
@@ -73,7 +73,7 @@ def map_clusters(function: Callable[[FleetCluster, str, argparse.Namespace], T],
 
 
 def load_tables(cluster: FleetCluster, name: str, options: argparse.Namespace) -> None:
-    experiment = Experiment(cluster, options.parcels)
+    experiment = ParallelLoadExperiment(cluster, options.parcels)
     if options.replace:
         experiment.drop_schema()
     experiment.load_tables()
