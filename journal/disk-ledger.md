@@ -95,6 +95,21 @@ A random fault history found 53100 for a schema change beside an abandoned slot.
 and stays: letting the slot yield first would let any oversized statement destroy it. But the reservation's message,
 unlike a spill's, did not say what had been refused, so neither a user nor the checker could tell it from a full disk.
 
+## Shortages that were none
+
+Two fault runs showed one node's passing trouble reaching the whole cluster. Their logs were lost, so each cause is
+shown by a test with the same symptom, which failed before the change.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Slots 90-100 MB behind were invalidated after an injected ENOSPC | Any refused write of WAL counted as no free space, for the sake of quotas that the kernel does not report. One refusal on any voter, also the primary, was enough. | Only EDQUOT counts so. A disk that is really full shows in the measurement. |
+| 53100 for a large transaction as a standby began to reseed | The standby reported what was left beside its quarantine and its seed's reservation, and the primary refused what did not fit there | A reseeding node sets no limit, like an absent one |
+| Found with the second: a reseed invalidated slots | A seed may use three quarters of the reserve, and slots yielded as soon as the reserve was in use | During a reseed they yield only below the last quarter |
+
+Rejected for the first: a delay, after which a longer fault would still cost the slots; and never yielding on a standby,
+which under a real quota could not even store the record that drops the slot. Rejected for the second: a test on the
+primary, which cannot tell that a standby with a checksum failure is reseeding.
+
 ## At full size
 
 One run of 9dc7c00, before replay was slowed, on four 8-core VMs with 24 GB free each: eight sessions loaded 77,300,002 rows

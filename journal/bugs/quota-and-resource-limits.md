@@ -5,7 +5,7 @@
   and group quotas. `get_disk_space` now also asks `quotactl_fd`. `DiskSpaceTest.TightestQuotaLimitsTheSpace`
   shows it with a simulated call; the test machine's kernel has no quota format.
 - **A quota that neither call reports,** as on NFS or before Linux 5.14: the [disk ledger](../disk-ledger.md) takes a
-  refused write of WAL for a full disk (`test_exceeded_quota_invalidates_an_abandoned_slot`). That frees the slots' WAL
+  write of WAL that got EDQUOT for a full disk (`test_exceeded_quota_invalidates_an_abandoned_slot`). That frees the slots' WAL
   before the last checkpoint, but a new checkpoint may not fit.
 - **Guard page:** Boost only asserts that `mprotect` succeeded, and it fails at `vm.max_map_count`. The
   allocator now maps its own stacks, and fails as if `mmap` had.

@@ -12,6 +12,7 @@
 #include "common/checksum.h"
 #include "common/error.h"
 #include "common/log.h"
+#include "common/quota.h"
 
 namespace walshift {
 namespace {
@@ -30,7 +31,7 @@ int get_open_flags(File::Mode mode) {
 [[noreturn]] void throw_file_error(std::string_view operation, const Path& path) {
   const int code = errno;
   SqlState state = sql_state::kIoError;
-  if (code == ENOSPC || code == EDQUOT) {
+  if (record_space_refusal(code)) {
     state = sql_state::kDiskFull;
   } else if (code == ENOENT) {
     state = sql_state::kUndefinedFile;
@@ -129,7 +130,7 @@ void File::start_writeback(uint64_t offset, uint64_t size) {
 bool File::try_allocate(uint64_t offset, uint64_t size) {
   return ::fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, static_cast<off_t>(offset),
                      static_cast<off_t>(size)) == 0 ||
-         (errno != ENOSPC && errno != EDQUOT);
+         !record_space_refusal(errno);
 }
 
 bool File::try_lock(uint64_t offset) {

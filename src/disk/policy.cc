@@ -69,7 +69,8 @@ const Decision& Policy::update_decision(Space space, const Usage& usage, TimePoi
   // A compaction returns what it writes, so it may borrow the reserve's upper half.
   const uint64_t borrowed_size =
       std::min(sum_compaction_outputs() + sum_replaced_inputs(), reserve_size / 2);
-  const uint64_t settled_size = usage.has_failed_write ? 0 : space.available_size + borrowed_size;
+  // ENOSPC beside free space is not caused by this node's usage, so nothing yields to it.
+  const uint64_t settled_size = usage.has_exceeded_quota ? 0 : space.available_size + borrowed_size;
   decide_shortage(settled_size);
   if (previous.shortage_size == 0 || decision_.shortage_size == 0) {
     shortage_start_time_ = now;
@@ -92,6 +93,10 @@ void Policy::decide_shortage(uint64_t settled_size) {
   spare_size_ = std::min(subtract_saturating(settled_size, reserve_size),
                          subtract_saturating(available_size, sum_admitted_writes() + peak_size));
   decision_.usable_size = get_usable_size();
+  // A seed may use the reserve, and returns that space when it has replaced the old files.
+  if (usage.is_reseeding && !decision_.refuses_writes && !usage.has_exceeded_quota) {
+    return;
+  }
 
   // After a compaction has run out of space, RocksDB starts none whose inputs exceed what is left.
   // So the holders yield to one, if that can make it fit.

@@ -44,6 +44,8 @@ struct Usage {
   bool is_compaction_overdue = false;  // Replay and checkpoints are about to wait for it.
   bool retains_values = false;         // For slots, so a flush drops no replaced value.
   bool has_failed_write = false;       // The kernel has refused WAL, whatever space it reports.
+  bool has_exceeded_quota = false;     // It did so because of a quota, which it may not report.
+  bool is_reseeding = false;  // The disk has a seed and the files that it replaces, or soon will.
 };
 
 enum class Use : uint8_t {

@@ -4,9 +4,11 @@
 
 #include "common/corruption.h"
 #include "common/log.h"
+#include "common/quota.h"
 #include "node/archiver.h"
 #include "node/node.h"
 #include "node/quarantine.h"
+#include "replication/reseed.h"
 #include "transaction/apply/value_reclaimer.h"
 #include "transaction/database.h"
 
@@ -24,7 +26,8 @@ DiskMonitor::DiskMonitor(const NodeOptions& options, Node& node, const storage::
       store_(store),
       replayer_(replayer),
       checkpointer_(checkpointer),
-      max_peer_wal_keep_size_(options.disk.max_peer_wal_keep_size) {
+      max_peer_wal_keep_size_(options.disk.max_peer_wal_keep_size),
+      has_quarantine_(has_quarantine(options.directory)) {
   node_.get_disk_ledger().set_usage_source(this);
   absl::Cleanup remove_source = [this] { node_.get_disk_ledger().set_usage_source(nullptr); };
   worker_.emplace("disk-monitor", [this] { run_checks(); });
@@ -58,6 +61,7 @@ void DiskMonitor::run_checks() {
       has_recovered = true;
       const Lsn end_lsn = node_.get_wal().get_flush_watermark().get_lsn();
       release_quarantines(options_.directory, node_.get_wal().get_term_history(), end_lsn);
+      has_quarantine_ = false;
     }
     const bool is_idle =
         std::exchange(flush_lsn, decision.usage.flush_lsn) == decision.usage.flush_lsn;
@@ -89,7 +93,18 @@ disk::Usage DiskMonitor::get_usage() {
           .is_primary = node_.get_writable_term() != 0,
           .is_compaction_overdue = store_.get_backlog().is_level_0_full(),
           .retains_values = node_.get_slot_service().is_rich(),
-          .has_failed_write = wal.has_failed_write()};
+          .has_failed_write = wal.has_failed_write(),
+          .has_exceeded_quota = wal.has_failed_write() && is_last_refusal_by_quota,
+          .is_reseeding = is_reseeding()};
+}
+
+// A partial seed stays between two attempts, and a quarantine until the node has caught up.
+bool DiskMonitor::is_reseeding() const {
+  std::error_code error;
+  return node_.get_writable_term() == 0 &&
+         (node_.get_replicator().is_reseeding() || has_quarantine_ ||
+          std::filesystem::exists(replication::get_partial_seed_directory(options_.directory),
+                                  error));
 }
 
 void DiskMonitor::request_checkpoint() { checkpointer_.request_checkpoint(); }
@@ -121,10 +136,12 @@ void DiskMonitor::limit_retention(const disk::Decision& decision,
 
 void DiskMonitor::limit_writes(const disk::Decision& decision) {
   replication::Replicator& replicator = node_.get_replicator();
+  // Like an absent node, one that reseeds cannot tell what will fit once it has caught up.
+  const uint64_t usable_size = decision.usage.is_reseeding ? UINT64_MAX : decision.usable_size;
   replicator.set_disk_report({replicator.is_non_voter()
                                   ? node_.get_slot_service().get_oldest_decodable_lsn()
                                   : node_.get_wal().get_retention().get_oldest_lsn(),
-                              decision.usable_size, decision.granted_lsn});
+                              usable_size, decision.granted_lsn});
   wal::Wal& wal = node_.get_wal();
   if (std::exchange(is_space_exhausted_, decision.refuses_writes) != decision.refuses_writes) {
     wal.set_space_exhausted(decision.refuses_writes);

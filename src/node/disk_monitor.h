@@ -30,6 +30,7 @@ class DiskMonitor final : private disk::UsageSource {
   disk::Usage get_usage() override;
   void request_checkpoint() override;
 
+  bool is_reseeding() const;
   void run_checks();
   void update_peer_limits(const replication::Status& status);
   void limit_retention(const disk::Decision& decision, const replication::Status& status);
@@ -43,6 +44,7 @@ class DiskMonitor final : private disk::UsageSource {
   Replayer& replayer_;
   Checkpointer& checkpointer_;
   std::atomic<uint64_t> max_peer_wal_keep_size_;
+  std::atomic<bool> has_quarantine_;
   bool is_space_exhausted_ = false;
   FollowerTracker follower_tracker_;
   std::atomic<Lsn> follower_lsn_ = kMaxLsn;  // See disk::Usage, as for the next.

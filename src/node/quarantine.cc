@@ -105,6 +105,8 @@ void quarantine_data(const Path& directory) {
               quarantine.native());
 }
 
+bool has_quarantine(const Path& directory) { return !list_quarantines(directory).empty(); }
+
 void remove_quarantined_stores(const Path& directory) {
   for (const Path& quarantine : list_quarantines(directory)) {
     if (fs::remove_all(get_store_directory(quarantine)) > 0) {

@@ -11,6 +11,8 @@ namespace walshift::node {
 // open.
 void quarantine_data(const Path& directory);
 
+bool has_quarantine(const Path& directory);
+
 // Deletes the row store of each quarantine. Its WAL stays.
 void remove_quarantined_stores(const Path& directory);
 

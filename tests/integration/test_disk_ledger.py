@@ -5,6 +5,7 @@ import errno
 import json
 import os
 import re
+import shutil
 import subprocess
 import threading
 from datetime import datetime
@@ -161,3 +162,55 @@ def test_bulk_write_waits_for_a_checkpoint_and_short_ones_do_not(node, connect):
     assert poll_response(writer, 60)
     assert writer.pgconn.get_result().command_status == b"UPDATE 1"
     wait_until(lambda: os.statvfs(directory).f_bavail * 4096 > 100 * MIB, "the removal of WAL")
+
+
+def is_slot_invalidated(node, name):
+    return get_slot_column(node, name, "invalidation_reason") is not None
+
+
+@pytest.mark.parametrize("role", ["primary", "standby", "standby_with_backlog"])
+def test_refused_write_on_a_disk_with_space_invalidates_no_slot(start_cluster, restart_with_faults,
+                                                                role):
+    cluster = start_cluster(3)
+    node = cluster.get_standbys()[0]
+    faults = restart_with_faults(node)
+    if role == "primary":
+        cluster.switch_primary(node)
+    primary = cluster.get_primary()
+    create_slot(primary, "orders")
+    write_filler(primary, 60)
+    cluster.wait_for_replay()
+    with faults.fail_calls("write_errno", errno.ENOSPC, ".wal"):
+        with contextlib.suppress(psycopg.Error):  # A primary transfers its leadership.
+            write_filler(primary, 20 if role == "standby_with_backlog" else 1)
+        failure_count = faults.failure_count
+        wait_until(lambda: faults.failure_count >= failure_count + 4, "retries of the write")
+        assert "slot_wal_discarded" not in os.listdir(node.directory)
+    cluster.wait_for_recovery()
+    node.execute("CHECKPOINT")  # Applies the invalidations that the node has requested.
+    assert not is_slot_invalidated(node, "orders")
+
+
+@pytest.mark.parametrize("retained_mb", [1, 60])  # A shortage invalidates a slot from 32 MiB on.
+def test_reseed_in_the_reserve_invalidates_no_slot_and_refuses_nothing(start_cluster, retained_mb):
+    cluster = start_cluster(3)
+    primary, (source, standby) = cluster.get_primary(), cluster.get_standbys()
+    directory = restart_on_small_disk(standby, 400)  # The reserve is 40 MiB.
+    primary.execute("CREATE TABLE notes (body text)")
+    create_slot(primary, "orders")
+    write_filler(primary, retained_mb)
+    cluster.wait_for_replay()
+    with hold_injection_point(source, "seed_before_wal") as wait_for_hits:
+        max(directory.glob("store/MANIFEST-*")).unlink()
+        wait_for_hits()
+        with (directory / "filler").open("wb") as file:  # Stands for the rest of a larger seed.
+            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(directory).free - 20 * MIB)
+        assert not poll_condition(lambda: is_slot_invalidated(primary, "orders"), 1)
+        primary.execute("INSERT INTO notes SELECT repeat('x', 100000) FROM generate_series(1, 200)")
+        (directory / "filler").unlink()
+    wait_until(lambda: "installed the seed" in standby.read_log(), "the reseed")
+    cluster.wait_for_recovery()
+    cluster.wait_for_replay()
+    standby.execute("CHECKPOINT")
+    assert standby.fetch_value("SELECT count(*) FROM notes") == 200
+    assert not is_slot_invalidated(standby, "orders")

@@ -34,10 +34,17 @@ TEST_F(ShortageTest, BriefShortagesDoNotAddUp) {
   EXPECT_EQ(measure_disk(90, 14s).min_seed_lsn, kInvalidLsn);
 }
 
-TEST_F(ShortageTest, SlotsYieldAtTheFirstMeasurementAfterAFailedWrite) {
-  EXPECT_EQ(measure_disk(500, 10s).min_retained_lsn, kInvalidLsn);
+TEST_F(ShortageTest, SlotsYieldAtTheFirstMeasurementAfterAnExceededQuota) {
   usage_.has_failed_write = true;
+  EXPECT_EQ(measure_disk(500, 10s).min_retained_lsn, kInvalidLsn);
+  usage_.has_exceeded_quota = true;
   EXPECT_GE(measure_disk(500, 10s).min_retained_lsn, 32 * kMiB);
+}
+
+TEST_F(ShortageTest, SlotsDoNotYieldToTheSpaceThatASeedMayUse) {
+  usage_.is_reseeding = true;
+  EXPECT_EQ(measure_disk(25, 10s).min_retained_lsn, kInvalidLsn);
+  EXPECT_GE(measure_disk(24, 10s).min_retained_lsn, 32 * kMiB);
 }
 
 TEST_F(ShortageTest, CompactionLeavesASeedItsSpace) {
