@@ -3,13 +3,12 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "cli/cluster_commands.h"
 #include "cli/cluster_status.h"
 #include "cli/credential_commands.h"
 #include "cli/directory_guards.h"
-#include "cli/evacuation.h"
+#include "cli/maintenance.h"
 #include "cli/node_launcher.h"
 #include "cli/node_process.h"
 #include "cli/polling.h"
@@ -17,148 +16,13 @@
 #include "cli/sql_connection.h"
 #include "cli/status_report.h"
 #include "cli/voter_status.h"
-#include "consensus/quorum.h"
 #include "node/initialization_marker.h"
 #include "runtime/address.h"
 
 namespace walshift::cli {
 namespace {
 
-using Nodes = std::vector<NodeLayout>;
 using server::MemberConfiguration;
-
-constexpr Duration kQuorumTimeout = 10s;
-
-constexpr int64_t kMaintenanceLockKey = 0x77616C7368696674;  // "walshift" in ASCII.
-
-// Lets the command that has switched over take the lock first. Otherwise the new primary's host
-// could switch back.
-constexpr Duration kLockRetryDelay = 1s;
-
-// Omits a standby without an upstream, which is cut off from the primary.
-Nodes select_by_role(const Nodes& cluster, std::initializer_list<std::string_view> roles) {
-  const Json status = fetch_status(cluster);
-  Nodes nodes;
-  for (const NodeLayout& node : cluster) {
-    const Json& entry = get_node_entry(status, node);
-    if (std::ranges::count(roles, entry["role"].get<std::string>()) > 0 &&
-        (entry["role"] != "standby" || !entry["upstream"].is_null())) {
-      nodes.push_back(node);
-    }
-  }
-  return nodes;
-}
-
-bool is_primary(const NodeLayout& node) { return !select_by_role({node}, {"primary"}).empty(); }
-
-NodeLayout wait_for_primary(const Nodes& cluster) {
-  Nodes primaries;
-  if (wait_until([&] { return (primaries = select_by_role(cluster, {"primary"})).size() == 1; },
-                 "a primary", make_deadline(kQuorumTimeout))) {
-    return primaries.front();
-  }
-  const Json entry = fetch_status(cluster)["clusters"][0];
-  throw Error(sql_state::kCannotConnectNow, "{} has {}", cluster.front().configuration.cluster_name,
-              primaries.empty() ? "no primary" : "several primaries")
-      .with_hint(entry["problems"].empty() ? "Start its nodes with walshift cluster up."
-                                           : format_problem(entry, entry["problems"][0]));
-}
-
-SqlConnection connect_to_primary(const Nodes& cluster) {
-  return SqlConnection(wait_for_primary(cluster).format_dsn_with_password());
-}
-
-void replace_primary(const Nodes& cluster, const NodeLayout& node) {
-  const std::optional<NodeLayout> successor = choose_successor(cluster);
-  if (!successor) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState,
-                "{} is the primary, and no standby can succeed it", node.get_qualified_name());
-  }
-  switch_primary(*successor);
-}
-
-// Returns whether the node answers queries. Throws if a problem blocks it, or the cluster has no
-// primary.
-bool has_caught_up(const Nodes& cluster, const NodeLayout& node, ProblemTimer& problem_timer) {
-  if (!select_by_role({node}, {"primary", "standby"}).empty()) {
-    return true;
-  }
-  wait_for_primary(cluster);
-  problem_timer.check_node(fetch_status({node}), node);
-  return false;
-}
-
-// Returns when the node has caught up, and throws if it exits. Does not start a node that is
-// running. Releases `lock` once the node runs.
-void start_node(const Nodes& cluster, const NodeLayout& node, std::optional<DirectoryLock>& lock) {
-  NodeLauncher launcher;
-  launcher.launch_nodes({node}, *lock);
-  lock.reset();
-  ProblemTimer problem_timer;
-  wait_until(
-      [&] {
-        launcher.start_stopped_nodes({node});
-        return has_caught_up(cluster, node, problem_timer);
-      },
-      node.get_qualified_name() + " to catch up");
-}
-
-void restart_node(const Nodes& cluster, const NodeLayout& node,
-                  std::optional<DirectoryLock>& lock) {
-  if (!try_restart_service(node)) {
-    stop_node_processes({node});
-    return start_node(cluster, node, lock);
-  }
-  const std::optional<pid_t> pid = find_node_process(node);
-  lock.reset();
-  ProblemTimer problem_timer;
-  wait_until(
-      [&] {
-        if (!pid || find_node_process(node) != pid) {
-          throw Error(sql_state::kCannotConnectNow, "{} exited during startup",
-                      node.get_qualified_name())
-              .with_hint("See the unit's journal.");
-        }
-        return has_caught_up(cluster, node, problem_timer);
-      },
-      node.get_qualified_name() + " to catch up");
-}
-
-// A restarted node would refuse such a primary as its peer, and never catch up.
-void check_primary_release(const Nodes& cluster) {
-  const Json status = fetch_status(cluster);
-  for (const NodeLayout& node : cluster) {
-    const Json& entry = get_node_entry(status, node);
-    // Release 0.1.0 reports no version.
-    if (cluster.size() > 1 && entry["role"] == "primary" &&
-        entry.value("supported_version", kFormatVersion1) < kOldestPeerVersion) {
-      throw Error(sql_state::kObjectNotInPrerequisiteState,
-                  "{} runs a release that is too old for a rolling upgrade",
-                  node.get_qualified_name())
-          .with_hint("Upgrade to release 0.3.0 first, or stop all nodes and start them again.");
-    }
-  }
-}
-
-struct Members {
-  std::vector<MemberConfiguration> entries;
-  std::optional<MemberConfiguration> learner;  // A new member that has not caught up.
-  consensus::Membership membership;            // For quorums.
-};
-
-Members fetch_members(SqlConnection& primary) {
-  Members members;
-  for (auto& row : primary.execute_query("SELECT * FROM pg_catalog.walshift_members")) {
-    row.resize(6);  // Before version 4 there is no zone.
-    const auto id = static_cast<NodeId>(std::stoul(row[0]));
-    members.entries.push_back({id, row[1], row[2], row[3], row[5]});
-    members.membership.members.push_back(make_counted_member(id, row[1], row[4], row[5]));
-    if (row[4] == "learner") {
-      members.learner = members.entries.back();
-    }
-  }
-  return members;
-}
 
 // Calls `function` with `arguments`, and with the fields of `change` that are set as named ones.
 void call_with_change(SqlConnection& primary, std::string_view function,
@@ -255,96 +119,6 @@ NodeLayout make_node_layout(NodeLayout node, const MemberConfiguration& member) 
   node.configuration.listen_address = format_address(PortKind::kClient);
   node.configuration.http_address = format_address(PortKind::kHttp);
   return node;
-}
-
-// Without `node`, the cluster must still be able to commit and to elect a primary. The quorums are
-// those of the primary's members, because the local files can be stale.
-void check_redundancy(const Nodes& cluster, const NodeLayout& node, SqlConnection& primary) {
-  using consensus::Quorum;
-  consensus::Membership membership = fetch_members(primary).membership;
-  const auto are_others_quorum = [&](Quorum quorum, const auto& is_included) {
-    return is_quorum(membership, quorum, [&](NodeId id) {
-      const std::string& name = membership.find_member(id)->name;
-      return name != node.configuration.node_name && is_included(name);
-    });
-  };
-  const auto wait_for_quorum = [&](Quorum quorum, std::string_view description,
-                                   bool (*is_ready)(const Json& entry)) {
-    const auto has_quorum = [&] {
-      membership = fetch_members(primary).membership;
-      const Json nodes = fetch_status(cluster)["clusters"][0]["nodes"];
-      return are_others_quorum(quorum, [&](const std::string& name) {
-        const Json* entry = find_by_name(nodes, name);
-        return entry != nullptr && is_ready(*entry);
-      });
-    };
-    return wait_until(has_quorum, std::string(description), make_deadline(kQuorumTimeout));
-  };
-  const auto make_error = [&](Quorum quorum, std::string_view condition) {
-    const std::vector<std::string_view> voters(
-        std::ranges::count_if(membership.members, &consensus::Member::has_vote));
-    return Error(sql_state::kObjectNotInPrerequisiteState,
-                 "cannot restart {} without downtime: {} {}", node.get_qualified_name(),
-                 spans_zones(membership) ? "too few other nodes or zones"
-                                         : fmt::format("fewer than {} other nodes",
-                                                       count_quorum_prefix(quorum, voters)),
-                 condition);
-  };
-  const bool can_have_quorum =
-      are_others_quorum(Quorum::kElection, [](auto&) { return true; }) ||
-      !std::ranges::all_of(membership.members, &consensus::Member::has_vote);
-  if (!can_have_quorum || !wait_for_quorum(Quorum::kElection, "the other nodes", is_replicating)) {
-    throw make_error(Quorum::kElection, "are ready")
-        .with_hint("Start the nodes that are down, or use walshift cluster down and up.");
-  }
-  const auto can_store_commits = [](const Json& entry) {
-    return is_replicating(entry) && entry["lag_bytes"] <= kMaxHealthyLag &&
-           !has_problem(entry, "disk_full") && !has_problem(entry, "replication_stalled");
-  };
-  if (!wait_for_quorum(Quorum::kCommit, "the other nodes to catch up", can_store_commits)) {
-    throw make_error(Quorum::kCommit, "can store commits")
-        .with_hint("See their lag and problems with walshift cluster status.");
-  }
-}
-
-// Returns a session on the primary that holds the advisory lock with which commands on all hosts
-// take nodes away one at a time. The lock ends with the session, also at a change of primary.
-SqlConnection acquire_maintenance_lock(const Nodes& cluster) {
-  while (true) {
-    const NodeLayout primary = wait_for_primary(cluster);
-    try {
-      SqlConnection connection(primary.format_dsn_with_password());
-      wait_until(
-          [&] {
-            return connection.execute_query("SELECT pg_catalog.pg_try_advisory_lock($1::bigint)",
-                                            {std::to_string(kMaintenanceLockKey)})[0][0] == "t";
-          },
-          "a restart or removal of another node of " + primary.configuration.cluster_name);
-      if (is_primary(primary)) {
-        return connection;
-      }
-    } catch (const Error&) {
-      if (is_primary(primary)) {
-        throw;
-      }
-    }
-    std::this_thread::sleep_for(kLockRetryDelay);
-  }
-}
-
-// Like acquire_maintenance_lock, and `node` is then not the primary. Calls `check_cluster`, under
-// the lock, before a switchover and before it returns.
-SqlConnection reserve_standby(const Nodes& cluster, const NodeLayout& node,
-                              const std::function<void(SqlConnection& primary)>& check_cluster) {
-  while (true) {
-    SqlConnection primary = acquire_maintenance_lock(cluster);
-    check_cluster(primary);
-    if (!is_primary(node)) {
-      primary.execute_query("SELECT 1");  // Throws if a failover has ended the lock meanwhile.
-      return primary;
-    }
-    replace_primary(cluster, node);
-  }
 }
 
 // Removes the member `name` from the cluster of `node`.
@@ -516,36 +290,6 @@ void remove_node(const Path& data_directory, std::string_view node_name) {
              node.configuration.data_directory.native());
   if (!get_member(node.configuration, node.configuration.node_name).zone.empty()) {
     fmt::print("The cluster {}.\n", format_fault_tolerance(fetch_status(cluster)["clusters"][0]));
-  }
-}
-
-void restart_cluster(const Path& data_directory, std::string_view node_name,
-                     std::string_view host) {
-  const Nodes all_nodes = load_nodes(data_directory);
-  Nodes nodes = select_nodes(select_host_nodes(all_nodes, host), node_name);
-  std::erase_if(nodes, [](const NodeLayout& node) { return !find_node_process(node); });
-  if (nodes.empty()) {
-    throw Error(sql_state::kObjectNotInPrerequisiteState, "no selected node runs on this machine")
-        .with_hint("Start nodes with walshift cluster up.");
-  }
-  check_file_owners(nodes);
-  // Primaries come last, so that each cluster needs one switchover.
-  std::ranges::partition(nodes, std::not_fn(is_primary));
-  for (const NodeLayout& node : nodes) {
-    const Nodes cluster = select_cluster_members(all_nodes, {node});
-    check_primary_release(cluster);
-    const SqlConnection lock_holder = reserve_standby(
-        cluster, node, [&](SqlConnection& primary) { check_redundancy(cluster, node, primary); });
-    std::optional<DirectoryLock> lock(std::in_place, data_directory);
-    if (!find_node_process(node)) {
-      throw Error(sql_state::kObjectNotInPrerequisiteState, "{} has stopped meanwhile",
-                  node.get_qualified_name());
-    }
-    // The file can be another host's copy, and can have changed since the command began.
-    update_start_settings(all_nodes, select_one_node(data_directory, node.get_qualified_name()));
-    restart_node(cluster, node, lock);
-    fmt::print("{} has restarted.\n", node.get_qualified_name());
-    std::fflush(stdout);
   }
 }
 

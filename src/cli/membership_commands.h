@@ -2,7 +2,7 @@
 
 #include "cli/cluster_layout.h"
 
-// The `walshift cluster` commands that change a running cluster one node at a time. Each can be
+// The `walshift cluster` commands that change the members of a running cluster. Each can be
 // repeated after an interruption.
 namespace walshift::cli {
 
@@ -20,8 +20,5 @@ void remove_node(const Path& data_directory, std::string_view node_name);
 
 // Removes every member of the cluster of `node` that does not answer.
 void remove_absent_nodes(const Path& data_directory, const NodeLayout& node);
-
-// Restarts the selected nodes that run on this machine, with this program's binary.
-void restart_cluster(const Path& data_directory, std::string_view node_name, std::string_view host);
 
 }  // namespace walshift::cli

@@ -7,6 +7,7 @@
 #include "server/relay/resumption.h"
 #include "server/session/channel_listener.h"
 #include "server/session/deferred_advances.h"
+#include "server/session/message_readers.h"
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "types/input_memory.h"
@@ -23,72 +24,6 @@ using protocol::MessageReader;
 // How long a session keeps the memory of a large statement between two messages of a pipeline.
 constexpr Duration kRequestMemoryTimeout = 100ms;
 
-Format read_format(MessageReader& reader) {
-  const auto format = static_cast<Format>(reader.read_big_endian<int16_t>());
-  if (format != Format::kText && format != Format::kBinary) {
-    throw Error(sql_state::kInvalidParameterValue, "unsupported format code: {}",
-                static_cast<int>(format));
-  }
-  return format;
-}
-
-Formats read_formats(MessageReader& reader) {
-  Formats formats;
-  for (size_t count = reader.read_big_endian<uint16_t>(); count > 0; --count) {
-    formats.push_back(read_format(reader));
-  }
-  return formats;
-}
-
-void check_format_count(const Formats& formats, size_t value_count, std::string_view noun) {
-  if (formats.size() > 1 && formats.size() != value_count) {
-    throw Error(sql_state::kProtocolViolation, "bind message has {} formats for {} {}",
-                formats.size(), value_count, noun);
-  }
-}
-
-// The operand of a Describe or Close message.
-struct Target {
-  bool is_portal;
-  std::string_view name;
-};
-
-Target read_target(MessageReader& reader) {
-  const char kind = reader.read_fixed<char>();
-  if (kind != 'S' && kind != 'P') {
-    throw Error(sql_state::kProtocolViolation, "invalid Describe or Close subtype {}", int{kind});
-  }
-  const Target target{kind == 'P', reader.read_c_string()};
-  reader.expect_end();
-  return target;
-}
-
-struct ParseMessage {
-  std::string_view name;
-  std::string_view text;
-  std::vector<Oid> parameter_oids;
-};
-
-ParseMessage read_parse_message(MessageReader& reader) {
-  ParseMessage message{reader.read_c_string(), reader.read_c_string()};
-  message.parameter_oids.resize(reader.read_big_endian<uint16_t>());
-  for (Oid& oid : message.parameter_oids) {
-    oid = reader.read_big_endian<Oid>();
-  }
-  reader.expect_end();
-  return message;
-}
-
-bool is_copy_message(FrontendType type) {
-  return type == FrontendType::kCopyData || type == FrontendType::kCopyDone ||
-         type == FrontendType::kCopyFail;
-}
-
-bool replaces_unnamed_statement(const protocol::Message& message) {
-  return message.type == FrontendType::kQuery ||
-         (message.type == FrontendType::kParse && message.body.starts_with('\0'));
-}
-
 protocol::Message check_idle_timeout(const std::optional<protocol::Message>& message) {
   if (!message) {
     throw Error(sql_state::kIdleInTransactionSessionTimeout,
@@ -96,22 +31,6 @@ protocol::Message check_idle_timeout(const std::optional<protocol::Message>& mes
         .mark_fatal();
   }
   return *message;
-}
-
-std::pair<BackendType, std::string_view> read_backend_message(MessageReader& output) {
-  const auto type = output.read_fixed<BackendType>();
-  return {type, output.read_bytes(output.read_big_endian<uint32_t>() - sizeof(uint32_t))};
-}
-
-// Consumes `output` through its next kStatementTypes message, and returns that message's body.
-std::string_view read_statement_types(MessageReader& output) {
-  while (!output.is_at_end()) {
-    if (const auto [type, body] = read_backend_message(output);
-        type == BackendType::kStatementTypes) {
-      return body;
-    }
-  }
-  throw Error(sql_state::kProtocolViolation, "the response to a Parse lacks the statement's types");
 }
 
 // Makes the position of `error` relative to a text that has `prefix` before the statement.
@@ -703,7 +622,7 @@ class QueryProcessor {
     }
   }
 
-  void handle_describe(Target target) {
+  void handle_describe(MessageTarget target) {
     std::string& output = connection_.get_output();
     const Portal* portal = target.is_portal ? get_portal(target.name).get() : nullptr;
     const PreparedStatement& statement =
@@ -761,7 +680,7 @@ class QueryProcessor {
     }
   }
 
-  void handle_close(Target target) {
+  void handle_close(MessageTarget target) {
     if (target.is_portal) {
       statements_.close_portal(target.name);
     } else {

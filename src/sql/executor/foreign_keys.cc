@@ -3,7 +3,6 @@
 #include <absl/algorithm/container.h>
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/strings/str_join.h>
 
 #include <algorithm>
 #include <map>
@@ -12,16 +11,15 @@
 #include "runtime/task.h"
 #include "sql/access/privileges.h"
 #include "sql/access/redaction.h"
-#include "sql/binder/binder.h"
 #include "sql/binder/scope.h"
+#include "sql/executor/foreign_key_reference.h"
 #include "sql/executor/modify.h"
 #include "sql/executor/partition_references.h"
+#include "sql/executor/referential_action.h"
 #include "sql/executor/subquery.h"
-#include "sql/parser/parser.h"
 #include "transaction/conflict_errors.h"
 #include "transaction/database.h"
 #include "types/compare.h"
-#include "types/identifier.h"
 #include "types/row_codec.h"
 
 namespace walshift::sql {
@@ -33,42 +31,25 @@ using catalog::Table;
 using transaction::LockMode;
 using transaction::RowLockMode;
 using types::Row;
-using Columns = std::vector<catalog::AttributeNumber>;
-
-// A foreign key with its two locked tables.
-struct Reference {
-  catalog::TablePtr child;
-  const ForeignKey* key;
-  catalog::TablePtr parent;
-
-  const catalog::Index& get_parent_index() const {
-    return *parent->find_index(key->parent_index_oid);
-  }
-};
-
 bool writes_child(ReferentialAction action) {
   return action != ReferentialAction::kNoAction && action != ReferentialAction::kRestrict;
 }
 
-size_t count_nulls(const Row& row, const Columns& columns) {
-  return std::ranges::count_if(columns, [&](auto number) { return row[number - 1].is_null(); });
-}
-
-bool is_key_changed(const Row& old_row, const Row& new_row, const Columns& columns) {
+bool is_key_changed(const Row& old_row, const Row& new_row, const KeyColumns& columns) {
   return old_row.empty() || new_row.empty() || std::ranges::any_of(columns, [&](auto number) {
            return old_row[number - 1] != new_row[number - 1];
          });
 }
 
-bool removes_parent_key(const KeyChange& change, const Reference& reference) {
-  const Columns& columns = reference.key->parent_columns;
+bool removes_parent_key(const KeyChange& change, const KeyReference& reference) {
+  const KeyColumns& columns = reference.key->parent_columns;
   return count_nulls(change.old_row, columns) == 0 &&
          is_key_changed(change.old_row, change.new_row, columns);
 }
 
 // `child` is null if it has been dropped.
 void append_references(const catalog::TablePtr& child, const catalog::TablePtr& parent,
-                       std::vector<Reference>& references) {
+                       std::vector<KeyReference>& references) {
   if (child == nullptr) {
     return;
   }
@@ -79,66 +60,8 @@ void append_references(const catalog::TablePtr& child, const catalog::TablePtr& 
   }
 }
 
-Error describe_violation(Error error, const Reference& reference, std::string detail,
-                         SessionContext& session) {
-  const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
-  return std::move(error)
-      .with_detail(std::move(detail))
-      .with_field(ErrorField::kSchema, catalog.find_schema(reference.child->schema_oid)->name)
-      .with_field(ErrorField::kTable, reference.child->name)
-      .with_field(ErrorField::kConstraint, reference.key->name);
-}
-
-Error make_child_error(const Reference& reference, const Row& row, SessionContext& session) {
-  const auto& [child, key, parent] = reference;
-  return describe_violation(
-      Error(sql_state::kForeignKeyViolation,
-            R"(insert or update on table "{}" violates foreign key constraint "{}")", child->name,
-            key->name),
-      reference,
-      count_nulls(row, key->columns) > 0
-          ? "MATCH FULL does not allow mixing of null and nonnull key values."
-          : fmt::format("{} is not present in table \"{}\".",
-                        transaction::format_key(*child, key->columns, row), parent->name),
-      session);
-}
-
-Error make_parent_error(const Reference& reference, ReferentialAction action, const Row& row,
-                        SessionContext& session) {
-  constexpr SqlState kRestrictViolation = "23001";
-  const auto& [child, key, parent] = reference;
-  return describe_violation(
-      Error(action == ReferentialAction::kRestrict ? kRestrictViolation
-                                                   : sql_state::kForeignKeyViolation,
-            R"(update or delete on table "{}" violates foreign key constraint "{}" on table "{}")",
-            parent->name, key->name, child->name),
-      reference,
-      fmt::format("{} is still referenced from table \"{}\".",
-                  transaction::format_key(*parent, key->parent_columns, row), child->name),
-      session);
-}
-
-// Returns a row of `target` that has only the key. The two tables' key types share an encoding.
-Row copy_key(const Row& source, const Columns& source_columns, const Table& target,
-             const Columns& target_columns) {
-  Row row(target.columns.size());
-  for (size_t i = 0; i < source_columns.size(); ++i) {
-    row[target_columns[i] - 1] = source[source_columns[i] - 1];
-  }
-  return row;
-}
-
-// `has_parent` receives a row of the parent table, unless nulls decide the result.
-bool is_valid_child(const Reference& reference, const Row& row, const auto& has_parent) {
-  const ForeignKey& key = *reference.key;
-  if (const size_t null_count = count_nulls(row, key.columns); null_count > 0) {
-    return !key.is_match_full || null_count == key.columns.size();
-  }
-  return has_parent(copy_key(row, key.columns, *reference.parent, key.parent_columns));
-}
-
 // Uses the index with the most leading columns among `columns`, or else the whole table.
-transaction::ScanRange choose_scan_range(const Table& table, const Columns& columns,
+transaction::ScanRange choose_scan_range(const Table& table, const KeyColumns& columns,
                                          const Row& row) {
   transaction::ScanRange best_range;
   for (const catalog::Index* index : table.list_indexes()) {
@@ -159,52 +82,12 @@ transaction::ScanRange choose_scan_range(const Table& table, const Columns& colu
   return best_range;
 }
 
-// Binds the statement of a referential action, without a condition. The parameters of an UPDATE
-// are the parent's new key.
-BoundStatement bind_action(const Reference& reference, bool is_delete, SessionContext& session) {
-  const auto& [child, key, parent] = reference;
-  const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
-  const ReferentialAction action = is_delete ? key->delete_action : key->update_action;
-  const std::string table_name = catalog.format_qualified_name(child->schema_oid, child->name);
-  std::string text = "DELETE FROM " + table_name;
-  std::vector<Oid> parameter_oids;
-  const bool deletes_rows = is_delete && action == ReferentialAction::kCascade;
-  catalog::check_replica_identity(
-      catalog, *child,
-      deletes_rows ? catalog::RowOperation::kDelete : catalog::RowOperation::kUpdate);
-  if (!deletes_rows) {
-    const Columns& columns =
-        is_delete && !key->delete_set_columns.empty() ? key->delete_set_columns : key->columns;
-    std::vector<std::string> assignments;
-    for (size_t i = 0; i < columns.size(); ++i) {
-      const auto column = columns.begin() + static_cast<ptrdiff_t>(i);
-      if (action != ReferentialAction::kCascade &&
-          std::find(columns.begin(), column, *column) != column) {
-        continue;
-      }
-      std::string value = action == ReferentialAction::kSetNull ? "NULL" : "DEFAULT";
-      if (action == ReferentialAction::kCascade) {
-        parameter_oids.push_back(parent->get_column(key->parent_columns[i]).type.oid);
-        value = fmt::format("${}", i + 1);
-      }
-      assignments.push_back(fmt::format(
-          "{} = {}", types::quote_identifier(child->get_column(columns[i]).name), value));
-    }
-    text = fmt::format("UPDATE {} SET {}", table_name, absl::StrJoin(assignments, ", "));
-  }
-
-  return bind_statement(
-      *parse_sql(text).front().root,
-      {catalog, session.get_functions(), &session.get_virtual_tables(), session.get_search_path()},
-      parameter_oids);
-}
-
 bool is_deferred(const ForeignKey& key, SessionContext& session) {
   return key.is_deferrable &&
          session.get_deferred_checks().modes.is_deferred(key.oid, key.is_initially_deferred);
 }
 
-std::vector<Oid> list_key_types(const Reference& reference) {
+std::vector<Oid> list_key_types(const KeyReference& reference) {
   std::vector<Oid> key_types;
   for (const catalog::AttributeNumber number : reference.key->columns) {
     key_types.push_back(reference.child->get_column(number).type.oid);
@@ -213,7 +96,7 @@ std::vector<Oid> list_key_types(const Reference& reference) {
 }
 
 // Returns false if the violation must be reported now.
-bool defer_violation(const Reference& reference, const Row& child_row, SessionContext& session) {
+bool defer_violation(const KeyReference& reference, const Row& child_row, SessionContext& session) {
   if (!is_deferred(*reference.key, session)) {
     return false;
   }
@@ -229,60 +112,6 @@ bool defer_violation(const Reference& reference, const Row& child_row, SessionCo
   ++checks.modes.violation_count;
   return true;
 }
-
-// Writes child rows for CASCADE, SET NULL or SET DEFAULT, with the child's other constraints.
-class ActionWriter {
- public:
-  ActionWriter(const Reference& reference, bool is_delete, SessionContext& session)
-      : child_(reference.child),
-        statement_(bind_action(reference, is_delete, session)),
-        update_(std::get_if<Update>(&statement_.body)),
-        execution_(session, subplans_, statement_.variable_types.size(),
-                   Row(statement_.parameter_types.size())),
-        writer_(update_ != nullptr ? update_->target : std::get<Delete>(statement_.body).target,
-                execution_) {}
-
-  void begin_statement() { writer_.begin_statement(statement_.body); }
-  std::unique_ptr<TableTriggers> take_triggers() { return std::move(writer_.get_triggers()); }
-
-  // Moves the key changes so far to `queue`, each after a header as for a partitioned table.
-  void move_key_changes(SpillQueue& queue) {
-    const types::Value header[] = {types::Value::from_integer(child_->oid),
-                                   types::Value::from_integer(kInvalidOid)};
-    for (SpillQueue changes = writer_.take_key_changes(); changes.has_rows();) {
-      child_->is_partitioned() ? queue.add_row(changes.read_row(), execution_)
-                               : queue.add_values(header, execution_);
-      queue.add_row(changes.read_row(), execution_);
-      queue.add_row(changes.read_row(), execution_);
-    }
-  }
-
-  void write_row(const transaction::LockedRow& row, const ForeignKey& key,
-                 const Row& new_parent_row) {
-    const std::span<types::Value> parameters = execution_.get_parameters();
-    for (size_t i = 0; i < parameters.size(); ++i) {
-      parameters[i] = new_parent_row[key.parent_columns[i] - 1];
-    }
-    const bool is_repeatable_read = execution_.get_transaction().get_options().isolation_level ==
-                                    transaction::IsolationLevel::kRepeatableRead;
-    if (is_repeatable_read && row.is_newer_than_snapshot) {
-      transaction::throw_concurrent_write("update");
-    }
-    if (update_ != nullptr) {
-      writer_.update_row(row, update_->assignments);
-    } else {
-      writer_.delete_row(row);
-    }
-  }
-
- private:
-  const catalog::TablePtr child_;
-  const BoundStatement statement_;
-  const Update* update_;
-  Subplans subplans_;
-  Execution execution_;
-  TableWriter writer_;
-};
 
 // Processes changes in the order of PostgreSQL's triggers: for each row the actions and then the
 // checks, and the rows that actions write after all earlier rows.
@@ -323,7 +152,7 @@ class Enforcer {
     if (key == child->foreign_keys.end() || (!is_commit && is_deferred(*key, session_))) {
       return;
     }
-    const Reference reference{child, &*key, open_table(key->parent_oid)};
+    const KeyReference reference{child, &*key, open_table(key->parent_oid)};
     if (list_key_types(reference) != violation.key_types) {
       return;  // The type change has validated the key.
     }
@@ -339,8 +168,8 @@ class Enforcer {
  private:
   struct ChangedTable {
     catalog::TablePtr table;
-    std::optional<std::vector<Reference>> unlocked_references;
-    std::vector<Reference> incoming_references;  // Those whose child table is locked.
+    std::optional<std::vector<KeyReference>> unlocked_references;
+    std::vector<KeyReference> incoming_references;  // Those whose child table is locked.
   };
 
   void process_headed_changes(SpillQueue& changes) {
@@ -386,14 +215,14 @@ class Enforcer {
     changes.read_row().unpack_values(new_row);
     if (!old_row.empty()) {
       KeyChange buffer;
-      const auto get_change = [&](const Reference& reference) -> const KeyChange& {
+      const auto get_change = [&](const KeyReference& reference) -> const KeyChange& {
         return translate_change(change, *table, *reference.parent, destination_oid, buffer);
       };
-      const auto is_affected = [&](const Reference& reference) {
+      const auto is_affected = [&](const KeyReference& reference) {
         return removes_parent_key(get_change(reference), reference);
       };
       open_incoming_references(changed_table, is_affected);
-      for (const Reference& reference : changed_table.incoming_references) {
+      for (const KeyReference& reference : changed_table.incoming_references) {
         if (is_affected(reference)) {
           run_action(reference, get_change(reference));
         }
@@ -421,7 +250,7 @@ class Enforcer {
     auto& unlocked = changed_table.unlocked_references;
     auto& references = changed_table.incoming_references;
     // A partition is also referenced by the keys to the tables above it.
-    const auto append_all = [&](const catalog::TablePtr& child, std::vector<Reference>& list) {
+    const auto append_all = [&](const catalog::TablePtr& child, std::vector<KeyReference>& list) {
       for (catalog::TablePtr table = parent; table != nullptr;
            table = table->partition_bound
                        ? transaction_.get_catalog()->share_table(table->partition_bound->table_oid)
@@ -440,25 +269,25 @@ class Enforcer {
     for (auto next = std::ranges::find_if(*unlocked, is_affected); next != unlocked->end();
          next = std::ranges::find_if(*unlocked, is_affected)) {
       const catalog::TablePtr child = next->child;
-      const bool may_write = std::ranges::any_of(*unlocked, [&](const Reference& reference) {
+      const bool may_write = std::ranges::any_of(*unlocked, [&](const KeyReference& reference) {
         return reference.child == child && (writes_child(reference.key->delete_action) ||
                                             writes_child(reference.key->update_action));
       });
       std::erase_if(*unlocked,
-                    [&](const Reference& reference) { return reference.child == child; });
+                    [&](const KeyReference& reference) { return reference.child == child; });
       append_all(open_table(child->oid, may_write ? LockMode::kRowExclusive : LockMode::kRowShare),
                  references);
     }
     if (references.size() > old_count) {
       std::ranges::sort(references, {},
-                        [](const Reference& reference) { return reference.key->oid; });
+                        [](const KeyReference& reference) { return reference.key->oid; });
     }
   }
 
   // Locks and visits the child rows whose foreign key is not distinct from that of `child_row`.
-  bool lock_children(const Reference& reference, const Row& child_row, RowLockMode mode,
+  bool lock_children(const KeyReference& reference, const Row& child_row, RowLockMode mode,
                      const transaction::ReferenceLocker::RowVisitor& visit) {
-    const Columns& columns = reference.key->columns;
+    const KeyColumns& columns = reference.key->columns;
     if (!reference.child->is_partitioned()) {
       return lock_matching_rows(*reference.child, columns, child_row, mode, visit);
     }
@@ -471,7 +300,7 @@ class Enforcer {
         });
   }
 
-  bool lock_matching_rows(const Table& child, const Columns& columns, const Row& child_row,
+  bool lock_matching_rows(const Table& child, const KeyColumns& columns, const Row& child_row,
                           RowLockMode mode, const transaction::ReferenceLocker::RowVisitor& visit) {
     const auto is_match = [&](const Row& row) {
       return std::ranges::all_of(columns, [&](auto number) {
@@ -486,12 +315,12 @@ class Enforcer {
         child, choose_scan_range(child, columns, child_row), is_match, mode, visit);
   }
 
-  bool has_child(const Reference& reference, const Row& child_row) {
+  bool has_child(const KeyReference& reference, const Row& child_row) {
     return !lock_children(reference, child_row, RowLockMode::kKeyShare,
                           [](const auto&) { return false; });
   }
 
-  bool test_parent_key(const Reference& reference, const Row& parent_row, const auto& test) {
+  bool test_parent_key(const KeyReference& reference, const Row& parent_row, const auto& test) {
     return reference.parent->is_partitioned()
                ? test_referenced_leaf(*reference.parent, reference.key->parent_index_oid,
                                       parent_row, /*should_lock=*/true, transaction_, test)
@@ -499,7 +328,7 @@ class Enforcer {
   }
 
   // Returns whether the child `row` is valid.
-  bool lock_parent(const Reference& reference, const Row& row) {
+  bool lock_parent(const KeyReference& reference, const Row& row) {
     return is_valid_child(reference, row, [&](const Row& parent_row) {
       check_owner_privileges(*reference.parent, privilege::kUpdate);
       return test_parent_key(reference, parent_row,
@@ -530,7 +359,7 @@ class Enforcer {
     }
   }
 
-  void check_child(const Reference& reference, const Row& row) {
+  void check_child(const KeyReference& reference, const Row& row) {
     record_pending_check(*reference.child, *reference.key);
     // An action or user-defined code can have updated or deleted the row since it was written.
     const bool is_row_current = writers_.empty() && session_.get_nesting().write == nullptr;
@@ -540,7 +369,7 @@ class Enforcer {
     }
   }
 
-  ActionWriter& open_writer(const Reference& reference, bool is_delete, bool deletes_children) {
+  ActionWriter& open_writer(const KeyReference& reference, bool is_delete, bool deletes_children) {
     const auto [entry, is_new] =
         writers_.try_emplace({reference.key->oid, is_delete}, reference, is_delete, session_);
     if (is_new) {
@@ -553,7 +382,7 @@ class Enforcer {
     return entry->second;
   }
 
-  void run_action(const Reference& reference, const KeyChange& change) {
+  void run_action(const KeyReference& reference, const KeyChange& change) {
     const ForeignKey& key = *reference.key;
     const bool is_delete = change.new_row.empty();
     const ReferentialAction action = is_delete ? key.delete_action : key.update_action;
@@ -617,7 +446,7 @@ class Enforcer {
 std::optional<KeyChange> find_key_change(const Table& table, const Row& old_row,
                                          const Row& new_row) {
   std::optional<KeyChange> change;
-  const auto add_key = [&](const Columns& columns) {
+  const auto add_key = [&](const KeyColumns& columns) {
     if (!is_key_changed(old_row, new_row, columns)) {
       return;
     }
@@ -670,47 +499,6 @@ void check_deferred_violations(SessionContext& session, bool is_commit) {
            !is_deferred(*std::ranges::find(child->foreign_keys, check.second, &ForeignKey::oid),
                         session);
   });
-}
-
-void validate_foreign_key(const Table& child, const ForeignKey& key, SessionContext& session) {
-  transaction::Transaction& transaction = session.get_transaction();
-  const catalog::Catalog& catalog = *transaction.get_catalog();
-  const Reference reference{catalog.share_table(child.oid), &key,
-                            catalog.share_table(key.parent_oid)};
-  // Writers may be running, so both tables are read in one snapshot: the newest, at any isolation
-  // level.
-  transaction::Visibility& visibility = transaction.get_visibility();
-  const absl::Cleanup restore_view = [&, view = visibility.get_view()] {
-    visibility.restore_view(view);
-  };
-  visibility.restore_view(
-      {transaction.get_database().get_snapshot(), transaction.create_savepoint().write_count});
-  auto&& reader = transaction.get_reader();
-  const auto has_key = [&](const Table& parent, const catalog::Index& index,
-                           const Row& parent_row) {
-    transaction::ScanRange range{.index = &index};
-    // This lookup is faster, and the removal of a key that it finds obeys the constraint.
-    if (reader.has_latest_key(parent, index, parent_row)) {
-      return true;
-    }
-    for (const catalog::AttributeNumber number : range.index->columns) {
-      range.equal_values.push_back(parent_row[number - 1]);
-    }
-    transaction::TableRow row;
-    return reader.open_scan(parent, range)->read_row(row);
-  };
-  const auto has_parent = [&](const Row& parent_row) {
-    return reference.parent->is_partitioned()
-               ? test_referenced_leaf(*reference.parent, key.parent_index_oid, parent_row,
-                                      /*should_lock=*/false, transaction, has_key)
-               : has_key(*reference.parent, reference.get_parent_index(), parent_row);
-  };
-  const auto scan = reader.open_scan(child);
-  for (transaction::TableRow row; scan->read_row(row);) {
-    if (!is_valid_child(reference, row.values, has_parent)) {
-      throw make_child_error(reference, row.values, session);
-    }
-  }
 }
 
 }  // namespace walshift::sql

@@ -88,4 +88,11 @@ SqlFragment NameScopes::make_statement(std::string text) {
   return fragment;
 }
 
+SqlFragment NameScopes::make_expression(std::string_view text, TokenReader& tokens) {
+  if (text.empty()) {
+    tokens.throw_syntax_error("missing expression");
+  }
+  return make_statement(fmt::format("SELECT {}", text));
+}
+
 }  // namespace walshift::sql::plpgsql

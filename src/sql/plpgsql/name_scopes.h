@@ -31,6 +31,9 @@ class NameScopes {
   // Throws 42601 unless `text` is one statement.
   SqlFragment make_statement(std::string text);
 
+  // Returns `SELECT text`. If `text` is empty, throws 42601 at the position of `tokens`.
+  SqlFragment make_expression(std::string_view text, TokenReader& tokens);
+
  private:
   struct Scope {
     std::string label;
