@@ -24,6 +24,8 @@ The simulator had only empty disks.
 `/run` would need `RuntimeDirectoryPreserve` for the service and another path for other users, and
 `PrivateTmp` empties `/tmp` at each restart. `/dev/shm` needs neither.
 
+The witness is named `BootScopedState` in the code, and boot-scoped state in the manual.
+
 ## The rule for a node without a witness
 
 The first design had a "proven" flag in each vote, and a candidate that needed a proven quorum or all

@@ -92,6 +92,18 @@ def degrade_network(trial, targets, **ranges):
 
 
 @contextlib.contextmanager
+def run_in_thread(function, is_finished):
+    """Runs `function` beside the block, then sets the event `is_finished` and waits for it."""
+    thread = threading.Thread(target=function)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+@contextlib.contextmanager
 def starve_processes(trial, targets):
     """Stops the targets for 0.4 s of each 0.5 s, which is too short for an election."""
     is_finished = threading.Event()
@@ -101,13 +113,8 @@ def starve_processes(trial, targets):
             with pause_processes(trial, targets):
                 time.sleep(0.4)
 
-    thread = threading.Thread(target=repeat_pauses)
-    thread.start()
-    try:
+    with run_in_thread(repeat_pauses, is_finished):
         yield
-    finally:
-        is_finished.set()
-        thread.join()
 
 
 @contextlib.contextmanager
@@ -154,13 +161,8 @@ def allocate_space(node, free_size=0):
 
     with path.open("wb") as file:
         extend_file()
-        thread = threading.Thread(target=keep_disk_full)
-        thread.start()
-        try:
+        with run_in_thread(keep_disk_full, is_finished):
             yield
-        finally:
-            is_finished.set()
-            thread.join()
     path.unlink()
 
 

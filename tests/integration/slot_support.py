@@ -125,20 +125,16 @@ def hold_injection_point(node, name):
             node.execute("SELECT injection_points_detach(%s)", [name])
 
 
-class Writers:
-    """Commits numbered two-row transactions in the background, across failovers."""
+class WriterThreads:
+    """Runs a subclass's `_run_writer(index)` in each thread, which ends at `_is_stopping`."""
 
     WRITER_COUNT = 3
 
-    def __init__(self, cluster):
-        self._cluster = cluster
+    def __init__(self):
         self._is_stopping = threading.Event()
         self._executor = ThreadPoolExecutor(self.WRITER_COUNT)
-        self._started_numbers = [0] * self.WRITER_COUNT
-        self._acknowledged = []
 
     def __enter__(self):
-        self._cluster.get_primary().execute("CREATE TABLE events (writer int, number int)")
         self._futures = [self._executor.submit(self._run_writer, writer)
                          for writer in range(self.WRITER_COUNT)]
         return self
@@ -148,6 +144,20 @@ class Writers:
         self._executor.shutdown()
         for future in self._futures:
             future.result()
+
+
+class Writers(WriterThreads):
+    """Commits numbered two-row transactions in the background, across failovers."""
+
+    def __init__(self, cluster):
+        super().__init__()
+        self._cluster = cluster
+        self._started_numbers = [0] * self.WRITER_COUNT
+        self._acknowledged = []
+
+    def __enter__(self):
+        self._cluster.get_primary().execute("CREATE TABLE events (writer int, number int)")
+        return super().__enter__()
 
     def _run_writer(self, writer):
         while not self._is_stopping.is_set():

@@ -9,14 +9,14 @@ import itertools
 import os
 import random
 import re
-import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
 from harness.system import wait_until
-from tests.integration.slot_support import SUCCESS, capture_sql_state, hold_injection_point
+from tests.integration.slot_support import (SUCCESS, WriterThreads, capture_sql_state,
+                                            hold_injection_point)
 
 # These make the table large enough for a load of two files, with a sort of several passes.
 SETTINGS = {"transaction_spill_threshold": "16kB", "memory_budget": "64MB"}
@@ -70,28 +70,14 @@ def get_storage_size(node):
     return size
 
 
-class CodeWriters:
+class CodeWriters(WriterThreads):
     """Changes rows across failovers. Codes move between rows, but no two rows ever share one."""
 
-    WRITER_COUNT = 3
-
     def __init__(self, cluster, seed):
+        super().__init__()
         self._primary = cluster.make_primary_endpoint()
         self._seed = seed
-        self._is_stopping = threading.Event()
-        self._executor = ThreadPoolExecutor(self.WRITER_COUNT)
         self._commit_count = 0
-
-    def __enter__(self):
-        self._futures = [self._executor.submit(self._run_writer, writer)
-                         for writer in range(self.WRITER_COUNT)]
-        return self
-
-    def __exit__(self, *exception):
-        self._is_stopping.set()
-        self._executor.shutdown()
-        for future in self._futures:
-            future.result()
 
     def wait_for_commits(self, count):
         target_count = self._commit_count + count
