@@ -312,6 +312,10 @@ class SlotService final : private slot::Environment {
  private:
   struct PendingResult;
 
+  // How long a session waits for a release, which takes effect later if there is no quorum now.
+  static constexpr Duration kReleaseTimeout = 5s;
+  static constexpr Duration kReleaseTimeoutAfterError = 1s;
+
   std::optional<Lsn> append_status_record(Term term, bool is_on) override REQUIRES(mutex_);
   std::optional<Lsn> append_slot_record(Term term, std::string_view payload) override
       REQUIRES(mutex_);
