@@ -30,7 +30,7 @@ def parse_options() -> argparse.Namespace:
     parser.set_defaults(repeats=1)
     parser.add_argument("--targets", nargs="+", type=str.upper, metavar="TARGET",
                         choices=sorted({target.name for target in TARGETS}),
-                        help="some of T1 to T9, T15 and COST; see docs/performance.md")
+                        help="some of T1 to T9, T15 and COST; see docs/benchmarks.md")
     add_load_options(parser, seconds=15, warmup_seconds=4)
     add_count_option(parser, "--pooled-sessions", 64, "PostgreSQL's second session count")
     add_count_option(parser, "--equal-rate", Load.equal_rate, "transactions/s of T6 and T7")

@@ -117,4 +117,4 @@ The files `bug-*.md` analyze [open bugs](../docs/known-issues.md), and [bugs/](b
 [runs-0.4.0-uncached](runs-0.4.0-uncached.md), [runs-0.4.0-zone-loss](runs-0.4.0-zone-loss.md),
 [runs-0.1.0-faults](runs-0.1.0-faults.md), [runs-0.1.0-interfaces](runs-0.1.0-interfaces.md),
 [runs-0.1.0-large-data](runs-0.1.0-large-data.md), [runs-0.1.0-loopback](runs-0.1.0-loopback.md),
-[runs-0.1.0-separate-machines](runs-0.1.0-separate-machines.md)
+[runs-0.1.0-separate-machines](runs-0.1.0-separate-machines.md), [runs-0.2.0-summary](runs-0.2.0-summary.md)

@@ -75,7 +75,7 @@ the host's. The mix had 1,600 unthrottled sessions behind a gateway, and the unp
 
 So 22% fewer instructions save 6-10% of the sessions' time, and the warehouse gains nothing certain.
 
-[The comparison with PostgreSQL 18](../docs/performance.md#other-workloads) ran on the same machine. Two of its 18 cases are slower,
+[The comparison with PostgreSQL 18](../docs/benchmarks.md#other-workloads) ran on the same machine. Two of its 18 cases are slower,
 both with 32 prepared sessions. The hotel's primary then needs 331 µs per transaction against 474, and uses 8 cores against 12,
 so its sessions wait. The suspects are the waking of threads and the wait of each read for replay. **That gap is not fixed.**
 
