@@ -14,8 +14,13 @@ stored expressions. A comparison with PostgreSQL 18 found the other copies.
 Checking each written value instead would cost every insert a catalog lookup. A lock on the type would not help a function
 that renames the label itself.
 
-## Open
+## Arrays of records and simple expressions
 
-An array of records is not updated. Each statement that names the array would visit all its elements, so a loop over them
-would take quadratic time. The fix is to update only if the catalog's enums differ from those at the start of the
-outermost function, which `NestingState` would have to remember.
+Updating an array of records in each statement that names it would make a loop over its elements quadratic. So it is
+updated only if the catalog's enums differ from the committed ones at the start of the outermost function. Catalogs share
+their map of enums, so that is a comparison of two addresses. Such a loop is still quadratic in a transaction that has
+changed an enum, or after another session has changed one during the call.
+
+The comparison alone misses a rename that an exception handler rolls back, after which the variable has a name that never
+existed. So a rename also resets the remembered catalog. Expressions without a cursor, such as `label = 'new'`, had skipped
+the update even for scalars, and now share it.

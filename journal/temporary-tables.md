@@ -10,6 +10,7 @@ Rejected: ordinary tables that are dropped at the session's end. They would cost
 per `CREATE`, which invalidates every session's plans, and would need a cleanup after each failover.
 
 The rows do not spill to disk yet. No other session's catalog has a temporary table, so a registry lists the enums and
-domains that each session uses, and DDL on such a type is refused. After `CASCADE`, `extend_catalog` drops the table and
-reports it. At first it did so silently, also for a renamed label. Rejected: rewriting the rows in `extend_catalog`,
+domains that each session uses, and DDL on such a type is refused. After `CASCADE`, `extend_catalog` drops the
+column with its indexes and checks. At first it dropped the whole table. If the primary key goes too, the rows keep their
+keys as row ids, and an insert skips a row id that equals one. Rejected: rewriting the rows in `extend_catalog`,
 which can run in the middle of a statement whose plan has the old label.

@@ -12,6 +12,9 @@
 #include "common/identifiers.h"
 #include "sql/deferred_checks.h"
 
+namespace walshift::catalog {
+class Catalog;
+}
 namespace walshift::transaction {
 class Transaction;
 }
@@ -45,6 +48,8 @@ struct NestingState {
   uint16_t extra_stack_count = 0;
   RoutineRestriction restriction = RoutineRestriction::kNone;
   EnclosingWrite* write = nullptr;  // The innermost one.
+  // The committed one when the outermost function started. Null once it has renamed a label.
+  const catalog::Catalog* initial_catalog = nullptr;
 };
 
 // The session state behind currval() and lastval().

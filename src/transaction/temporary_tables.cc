@@ -1,6 +1,6 @@
 #include "transaction/temporary_tables.h"
 
-#include <fmt/ranges.h>
+#include <fmt/format.h>
 
 #include "runtime/task.h"
 #include "transaction/keys.h"
@@ -41,6 +41,43 @@ bool add_user_types(const catalog::Table& table, std::set<Oid>& oids) {
     }
   }
   return oids.size() > old_size;
+}
+
+// Like DROP COLUMN ... CASCADE. If the primary key goes too, the rows keep their keys as row ids.
+void drop_column(catalog::Table& table, catalog::AttributeNumber number) {
+  const auto has_column = [&](const auto& numbers) {
+    return std::ranges::count(numbers, number) > 0;
+  };
+  const auto uses_column = [&](const catalog::Index& index) {
+    return has_column(index.columns) || has_column(index.expression_columns) ||
+           has_column(index.included_columns);
+  };
+  table.columns[number - 1] = {.name = fmt::format("........pg.dropped.{}........", number),
+                               .number = number,
+                               .type = table.get_column(number).type,
+                               .is_dropped = true};
+  std::erase_if(table.checks, [&](const auto& check) { return has_column(check.columns); });
+  std::erase_if(table.indexes, uses_column);
+  if (table.primary_key && uses_column(*table.primary_key)) {
+    table.primary_key.reset();
+  }
+  for (const catalog::Column& column : table.columns) {
+    if (has_column(column.generation_columns)) {
+      drop_column(table, column.number);
+    }
+  }
+}
+
+// Drops the columns of a temporary table whose enum or domain `base` lacks.
+void drop_orphaned_columns(catalog::TablePtr& table, const Catalog& base) {
+  for (size_t index = 0; index < table->columns.size(); ++index) {
+    if (const Oid oid = get_user_type(table->columns[index]);
+        oid != kInvalidOid && base.find_type_schema(oid) == kInvalidOid) {
+      auto copy = std::make_shared<catalog::Table>(*table);
+      drop_column(*copy, copy->columns[index].number);
+      table = std::move(copy);
+    }
+  }
 }
 
 }  // namespace
@@ -130,36 +167,18 @@ catalog::CatalogPtr TemporaryTables::extend_catalog(const catalog::CatalogPtr& b
   if (base == base_catalog_) {
     return extended_catalog_;
   }
-  std::vector<std::string> losses;
   if (base->get_version() > checked_version_) {
-    std::set<Oid> invalid_oids;
-    for (const catalog::Change& change : definitions_) {
-      const auto* table = std::get_if<catalog::TablePtr>(&change.object);
-      if (table == nullptr) {
-        continue;
+    for (catalog::Change& change : definitions_) {
+      if (auto* table = std::get_if<catalog::TablePtr>(&change.object)) {
+        const catalog::TablePtr old_table = *table;
+        drop_orphaned_columns(*table, *base);
+        has_registered_change_ |= *table != old_table;
       }
-      for (const catalog::Column& column : (*table)->columns) {
-        if (const Oid oid = get_user_type(column);
-            oid != kInvalidOid && base->find_type_schema(oid) == kInvalidOid) {
-          invalid_oids.insert(change.oid);
-          losses.push_back(fmt::format(
-              R"(temporary table "{}" was dropped because another session dropped the type of its column "{}")",
-              (*table)->name, column.name));
-          break;
-        }
-      }
-    }
-    if (!invalid_oids.empty()) {
-      copy_definitions(*base->apply_changes(definitions_), invalid_oids);
     }
   }
   checked_version_ = std::max(checked_version_, base->get_version());
   extended_catalog_ = base->apply_changes(definitions_);
   base_catalog_ = base;
-  if (!losses.empty()) {
-    // The engine would discard an error of class 42, and prepare the statement again.
-    throw Error(sql_state::kObjectNotInPrerequisiteState, "{}", fmt::join(losses, "; "));
-  }
   return extended_catalog_;
 }
 

@@ -32,8 +32,8 @@ class TemporaryTables {
   // True if `change` creates, replaces or drops a temporary object of `catalog`.
   static bool is_temporary_change(const catalog::Change& change, const catalog::Catalog& catalog);
 
-  // Returns `base` with the committed temporary objects. Drops each table whose enum or domain
-  // another session has dropped, and then throws 55000 once.
+  // Returns `base` with the committed temporary objects. Drops each column whose enum or domain
+  // another session has dropped.
   catalog::CatalogPtr extend_catalog(const catalog::CatalogPtr& base);
   bool is_empty() const { return definitions_.empty(); }
   // Returns the OIDs that can belong to temporary objects, including uncommitted ones.

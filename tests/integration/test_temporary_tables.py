@@ -79,20 +79,27 @@ def test_other_session_cannot_rename_a_label_while_it_is_used(node):
         other.execute(rename)
 
 
-@pytest.mark.parametrize("kind, definition", [("TYPE", "ENUM ('red')"), ("DOMAIN", "text")])
-def test_drop_of_a_used_type_needs_cascade_and_is_reported(node, kind, definition):
+@pytest.mark.parametrize("kind, definition", [("TYPE", "ENUM ('1', '2')"), ("DOMAIN", "bigint")])
+@pytest.mark.parametrize("constraint", ["PRIMARY KEY", "UNIQUE", "CHECK (rank IS NOT NULL)"])
+def test_drop_of_a_used_type_needs_cascade_and_drops_only_the_column(node, kind, definition,
+                                                                     constraint):
     with node.connect() as session, node.connect() as other:
-        for first_statement in "TABLE colors", "BEGIN; INSERT INTO colors VALUES ('red')":
-            other.execute(f"CREATE {kind} color AS {definition}")
-            session.execute("CREATE TEMP TABLE colors (c color); INSERT INTO colors VALUES ('red')")
-            assert capture_sql_state(other, f"DROP {kind} color") == "2BP01"
-            assert session.execute("TABLE colors").fetchall() == [("red",)]
-            other.execute(f"DROP {kind} color CASCADE")
-            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState,
-                               match='"colors" was dropped because another session .* "c"'):
-                session.execute(first_statement)
-            session.execute("ROLLBACK")
-            assert capture_sql_state(session, "TABLE colors") == "42P01"
+        other.execute(f"CREATE {kind} rank AS {definition}")
+        session.execute(f"""
+            CREATE TEMP TABLE items (
+                rank rank NOT NULL DEFAULT '1' {constraint}, name text,
+                is_first bool GENERATED ALWAYS AS (rank = '1') STORED);
+            CREATE INDEX ON items (name);
+            CREATE INDEX ON items (name) WHERE rank = '2';
+            INSERT INTO items VALUES ('1', 'a'), ('2', 'b')""")
+        assert capture_sql_state(other, f"DROP {kind} rank") == "2BP01"
+        other.execute(f"DROP {kind} rank CASCADE")
+        session.execute("BEGIN; INSERT INTO items VALUES ('lost'); ROLLBACK")
+        session.execute("INSERT INTO items VALUES ('c'), ('d')")
+        session.execute("UPDATE items SET name = 'e' WHERE name = 'a'")
+        for query in "TABLE items", "SELECT * FROM items WHERE name > 'a' ORDER BY name":
+            assert sorted(session.execute(query)) == [("b",), ("c",), ("d",), ("e",)]
+        session.execute("ALTER TABLE items ADD PRIMARY KEY (name); DROP TABLE items")
 
 
 def test_index_is_shown_after_another_session_drops_its_extension(node):

@@ -203,9 +203,11 @@ class Deparser {
     const Node& names = node["funcname"];
     const catalog::Schema* schema =
         names.size() == 1 ? find_called_schema(node, table_, environment_) : nullptr;
+    const std::string name = format_qualified_name(names);
     return fmt::format("{}{}({})",
                        schema != nullptr ? types::quote_identifier(schema->name) + '.' : "",
-                       format_qualified_name(names), fmt::join(arguments, ", "));
+                       name == renaming_.old_function_name ? renaming_.new_function_name : name,
+                       fmt::join(arguments, ", "));
   }
 
   std::string format_named_argument(const Node& node) const {

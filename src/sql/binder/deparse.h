@@ -8,6 +8,9 @@ namespace walshift::sql {
 struct Renaming {
   std::string_view old_column_name;
   std::string_view new_column_name;
+  // Qualified and quoted. Calls of that name get the new one.
+  std::string_view old_function_name;
+  std::string_view new_function_name;
   // If set, types get the names that they have in this catalog.
   const catalog::Catalog* new_catalog = nullptr;
   // If set, these casts are written too.

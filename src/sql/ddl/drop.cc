@@ -8,6 +8,7 @@
 #include "sql/ddl/enum.h"
 #include "sql/ddl/extension.h"
 #include "sql/ddl/foreign_keys.h"
+#include "sql/ddl/parameter_defaults.h"
 #include "sql/ddl/partition_commands.h"
 #include "sql/ddl/routine.h"
 #include "sql/ddl/routine_dependencies.h"
@@ -24,6 +25,10 @@ namespace {
 // lose the column or identity too.
 void drop_sequence(const catalog::Sequence& sequence, bool is_cascade, Context& context,
                    bool is_owner_dropped = false) {
+  const std::string constant = format_sequence_constant(sequence, context.get_catalog());
+  drop_routines_of_defaults(
+      [&](const std::string& text) { return text.find(constant) != text.npos; },
+      "sequence " + sequence.name, is_cascade, context);
   edit_dependent_defaults(
       sequence, context, [&](const catalog::Table& table, catalog::Column& column) {
         if (is_owner_dropped && table.oid != sequence.owner_table_oid &&
@@ -145,11 +150,8 @@ void drop_schema(const std::string& name, bool is_missing_ok, bool is_cascade, C
     }
     return oids;
   };
-  for (const Oid oid : lock_members(context.get_catalog().list_routines(), "function")) {
-    if (const catalog::Routine* routine = context.get_catalog().find_routine(oid)) {
-      drop_routine(*routine, is_cascade, context);
-    }
-  }
+  drop_routines(lock_members(context.get_catalog().list_routines(), "function"), is_cascade,
+                context);
   for (const Oid oid : lock_members(context.get_catalog().get_composite_types(), "type")) {
     if (const catalog::CompositeType* type = context.get_catalog().find_composite_type(oid)) {
       drop_composite_type(*type, is_cascade, context);
@@ -207,6 +209,7 @@ std::string execute_drop(const Node& statement, Context& context) {
                                  choose_wait_policy(is_concurrent));
   };
   std::vector<Oid> table_oids;
+  std::vector<Oid> routine_oids;
   for (const Node& object : statement["objects"]) {
     if (kind == "TABLE" || kind == "VIEW") {
       lock_partitioned_table(make_qualified_name(object.get_strings()), context);
@@ -242,7 +245,7 @@ std::string execute_drop(const Node& statement, Context& context) {
     } else if (is_routine_keyword(kind)) {
       if (const catalog::Routine* routine =
               open_routine(object, LockMode::kAccessExclusive, context, is_missing_ok)) {
-        drop_routine(*routine, is_cascade, context);
+        routine_oids.push_back(routine->oid);
       }
     } else if (kind == "TRIGGER") {
       drop_trigger(object.get_strings(), is_missing_ok, context);
@@ -259,6 +262,7 @@ std::string execute_drop(const Node& statement, Context& context) {
       throw_unsupported("DROP " + kind);
     }
   }
+  drop_routines(std::move(routine_oids), is_cascade, context);
   drop_tables(table_oids, is_cascade, context);
   return "DROP " + kind;
 }

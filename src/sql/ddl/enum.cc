@@ -4,6 +4,7 @@
 
 #include "sql/binder/deparse.h"
 #include "sql/ddl/composite_type.h"
+#include "sql/ddl/parameter_defaults.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/temporary_table.h"
@@ -34,10 +35,10 @@ void add_cast_types(const Node& node, const BindEnvironment& environment, EnumOi
   }
 }
 
-EnumOids list_cast_types(const std::string& expression, Context& context) {
+EnumOids list_cast_types(const std::string& expression, const BindEnvironment& environment) {
   EnumOids oids;
   if (!expression.empty()) {
-    add_cast_types(*parse_expression(expression), context.make_bind_environment(), oids);
+    add_cast_types(*parse_expression(expression), environment, oids);
   }
   return oids;
 }
@@ -50,7 +51,7 @@ EnumOids list_used_types(Table table, Context& context) {
     }
   }
   for (const std::string* expression : list_stored_expressions(table)) {
-    oids.merge(list_cast_types(*expression, context));
+    oids.merge(list_cast_types(*expression, context.make_bind_environment()));
   }
   for (const catalog::ViewSource& source : table.view_sources) {
     if (!source.is_routine && !context.get_catalog().find_relation(source.relation_oid)) {
@@ -63,7 +64,7 @@ EnumOids list_used_types(Table table, Context& context) {
 // Drops the parts of the locked `table` that use `type`.
 void drop_dependent_parts(Table table, const catalog::Enum& type, Context& context) {
   const auto uses_type = [&](const std::string& expression) {
-    return list_cast_types(expression, context).contains(type.oid);
+    return list_cast_types(expression, context.make_bind_environment()).contains(type.oid);
   };
   std::erase_if(table.checks, [&](const auto& check) { return uses_type(check.expression); });
   std::erase_if(table.triggers, [&](const auto& trigger) { return uses_type(trigger.condition); });
@@ -213,15 +214,26 @@ void rename_enum(catalog::Enum type, const std::string& new_name, Context& conte
   reserve_type_name(type.schema_oid, new_name, context);
   const std::vector<Oid> relation_oids = lock_dependent_relations(type.oid, context);
   const BindEnvironment old_environment = context.make_bind_environment();
+  const Oid type_oid = type.oid;
   type.name = new_name;
   context.put_object(std::move(type));
+  const auto replace_name = [&](std::string& expression) {
+    expression =
+        deparse_expression(*parse_expression(expression), old_environment,
+                           {.new_catalog = &context.get_catalog(), .keeps_qualifiers = true});
+  };
+  // These go first, because storing a table binds the defaults of the functions that it calls.
+  edit_parameter_defaults(
+      context,
+      [&](const std::string& text) {
+        return list_cast_types(text, old_environment).contains(type_oid);
+      },
+      replace_name);
   for (const Oid oid : relation_oids) {
     if (const Table* locked_table = context.get_catalog().find_table(oid)) {
       Table table = *locked_table;
       for (std::string* expression : list_stored_expressions(table)) {
-        *expression =
-            deparse_expression(*parse_expression(*expression), old_environment,
-                               {.new_catalog = &context.get_catalog(), .keeps_qualifiers = true});
+        replace_name(*expression);
       }
       context.put_object(std::move(table));
     }
@@ -231,6 +243,11 @@ void rename_enum(catalog::Enum type, const std::string& new_name, Context& conte
 void drop_enum(const catalog::Enum& type, bool is_cascade, Context& context) {
   check_no_fields_of_type(type, is_cascade, context);
   drop_routines_of_type(type.oid, "type " + type.name, is_cascade, context);
+  drop_routines_of_defaults(
+      [&](const std::string& text) {
+        return list_cast_types(text, context.make_bind_environment()).contains(type.oid);
+      },
+      "type " + type.name, is_cascade, context);
   for (const Oid oid : lock_dependent_relations(type.oid, context)) {
     const Table* table = context.get_catalog().find_table(oid);
     if (table == nullptr || !list_used_types(*table, context).contains(type.oid)) {

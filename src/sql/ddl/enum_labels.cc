@@ -145,6 +145,8 @@ void rename_enum_label(catalog::Enum type, const std::string& old_label,
                     type.name));
   }
   label->name = new_label;
+  // A rollback to a savepoint restores the catalog, but not the variables.
+  context.get_session().get_nesting().initial_catalog = nullptr;
   const LabelChange change{type, old_label, new_label};
   const std::set<Oid> oids = lock_affected_relations(type.oid, context);
   const auto has_label = [&](std::string_view text) {

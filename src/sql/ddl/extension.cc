@@ -1,5 +1,6 @@
 #include "sql/ddl/extension.h"
 
+#include "sql/ddl/parameter_defaults.h"
 #include "sql/ddl/statements.h"
 #include "sql/ddl/table_editor.h"
 #include "sql/parser/options.h"
@@ -131,6 +132,13 @@ void drop_extension(InstalledExtension installed, bool is_cascade, Context& cont
       context.require_cascade(is_cascade, "extension " + extension.name, dependent);
     }
   }
+  drop_routines_of_defaults(
+      [&](const std::string& text) {
+        ExtensionNames names;
+        add_used_extensions(*parse_expression(text), names);
+        return names.contains(extension.name);
+      },
+      "extension " + extension.name, is_cascade, context);
   catalog::Schema schema = lock_schema_contents(installed.schema->oid, context);
   std::erase_if(schema.extensions, [&](const auto& other) { return other.oid == extension.oid; });
   context.put_object(std::move(schema));

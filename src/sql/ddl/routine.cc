@@ -359,7 +359,7 @@ std::string execute_create_function(const Node& statement, Context& context) {
   const QualifiedName name = make_qualified_name(statement["funcname"].get_strings());
   Routine routine{.schema_oid = context.open_creation_schema(name), .name = name.name};
   read_definition(statement, routine, context);
-  lock_routine_types(routine, context);
+  lock_used_objects(routine, context);
   const Routine* old_routine = lock_signature(routine, context);
   if (old_routine != nullptr && !statement["replace"]) {
     throw_duplicate_routine(routine);

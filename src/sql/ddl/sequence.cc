@@ -2,6 +2,7 @@
 
 #include "sql/binder/deparse.h"
 #include "sql/ddl/access_statements.h"
+#include "sql/ddl/parameter_defaults.h"
 #include "sql/ddl/statements.h"
 #include "sql/parser/options.h"
 #include "transaction/counters.h"
@@ -164,12 +165,6 @@ std::string reserve_sequence_name(const Node& names, const catalog::Table& table
   return name.name;
 }
 
-std::string format_sequence_constant(const catalog::Sequence& sequence,
-                                     const catalog::Catalog& catalog) {
-  return types::quote_literal(catalog.format_qualified_name(sequence.schema_oid, sequence.name)) +
-         "::regclass";
-}
-
 // Collects, for each sequence function in `node` that takes a regclass constant, the text that
 // names its sequence fully. A name of type text is instead resolved by each call.
 void collect_sequence_calls(const Node& node, Context& context,
@@ -198,6 +193,12 @@ void collect_sequence_calls(const Node& node, Context& context,
 }
 
 }  // namespace
+
+std::string format_sequence_constant(const catalog::Sequence& sequence,
+                                     const catalog::Catalog& catalog) {
+  return types::quote_literal(catalog.format_qualified_name(sequence.schema_oid, sequence.name)) +
+         "::regclass";
+}
 
 std::string format_sequence_reference(const catalog::Sequence& sequence,
                                       const catalog::Catalog& catalog) {
@@ -232,10 +233,16 @@ void rename_sequence(catalog::Sequence sequence, const std::string& new_name, Co
   context.reserve_relation_name(sequence.schema_oid, new_name);
   const catalog::Sequence original = sequence;
   sequence.name = new_name;
+  const std::string old_constant = format_sequence_constant(original, context.get_catalog());
+  const std::string new_constant = format_sequence_constant(sequence, context.get_catalog());
+  const auto replace_name = [&](std::string& text) {
+    absl::StrReplaceAll({{old_constant, new_constant}}, &text);
+  };
+  edit_parameter_defaults(
+      context, [&](const std::string& text) { return text.find(old_constant) != text.npos; },
+      replace_name);
   edit_dependent_defaults(original, context, [&](const catalog::Table&, catalog::Column& column) {
-    absl::StrReplaceAll({{format_sequence_constant(original, context.get_catalog()),
-                          format_sequence_constant(sequence, context.get_catalog())}},
-                        &column.default_expression);
+    replace_name(column.default_expression);
   });
   context.put_object(std::move(sequence));
 }

@@ -38,6 +38,9 @@ void rename_sequence(catalog::Sequence sequence, const std::string& new_name, Co
 void edit_dependent_defaults(
     const catalog::Sequence& sequence, Context& context,
     const std::function<void(const catalog::Table&, catalog::Column&)>& edit);
+// Returns the constant by which stored text names `sequence`.
+std::string format_sequence_constant(const catalog::Sequence& sequence,
+                                     const catalog::Catalog& catalog);
 // Returns the nextval call by which every stored default references `sequence`.
 std::string format_sequence_reference(const catalog::Sequence& sequence,
                                       const catalog::Catalog& catalog);

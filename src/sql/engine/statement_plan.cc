@@ -6,7 +6,6 @@
 #include <charconv>
 #include <deque>
 
-#include "catalog/enum_values.h"
 #include "catalog/partition_tree.h"
 #include "runtime/interruptible_job.h"
 #include "runtime/task.h"
@@ -17,6 +16,7 @@
 #include "sql/executor/enclosing_write.h"
 #include "sql/executor/modify.h"
 #include "sql/executor/stored_cursor.h"
+#include "sql/nested/enum_labels.h"
 #include "sql/planner/effect_check.h"
 #include "sql/planner/reservation_planner.h"
 #include "sql/planner/rewriter.h"
@@ -181,25 +181,6 @@ void check_row_security(const BoundStatement& statement, SessionContext& session
       check_new_rows(session, *insert->target.table);
     }
   }
-}
-
-bool can_have_labels(Oid type) { return types::is_user_type(type) || type == types::kRecord; }
-
-// A function's variable can have received its value before a label was renamed. An array of records
-// is skipped, because a loop over its elements would take quadratic time.
-types::Value update_labels(const types::Value& value, Oid type, const catalog::Catalog& catalog) {
-  if (value.get_kind() != types::Value::Kind::kRecord) {
-    const catalog::Enum* definition = catalog.find_enum(types::get_scalar_type(type));
-    return definition != nullptr ? catalog::update_enum_labels(value, *definition) : value;
-  }
-  if (std::ranges::none_of(value.get_record().field_types, can_have_labels)) {
-    return value;
-  }
-  types::Record record = value.get_record();
-  for (size_t index = 0; index < record.fields.size(); ++index) {
-    record.fields[index] = update_labels(record.fields[index], record.field_types[index], catalog);
-  }
-  return types::Value::from_record(std::move(record));
 }
 
 bool is_single_value(const Query& query, const Usage& usage) {
@@ -390,8 +371,8 @@ std::unique_ptr<Cursor> StatementPlan::open_cursor(
   }
   if (can_have_label_parameter_) [[unlikely]] {
     for (size_t index = 0; index < bound_.parameter_types.size(); ++index) {
-      parameters[index] = update_labels(parameters[index], bound_.parameter_types[index].oid,
-                                        *session.get_transaction().get_catalog());
+      parameters[index] =
+          update_labels(parameters[index], bound_.parameter_types[index].oid, session);
     }
   }
   PlanVariants::Variant variant = choose_variant(parameters, session);

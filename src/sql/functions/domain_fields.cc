@@ -4,6 +4,17 @@
 #include "transaction/transaction.h"
 
 namespace walshift::sql {
+namespace {
+
+Oid find_source_domain(const ResultColumn& source, const catalog::Catalog& catalog) {
+  const catalog::Table* table = catalog.find_table(source.table_oid);
+  return table != nullptr && source.attribute_number > 0 &&
+                 std::cmp_less_equal(source.attribute_number, table->columns.size())
+             ? table->get_column(source.attribute_number).domain_oid
+             : kInvalidOid;
+}
+
+}  // namespace
 
 const catalog::Domain* find_constrained_domain(const catalog::Column& column,
                                                const catalog::Catalog& catalog) {
@@ -23,7 +34,8 @@ void check_domain_field(const catalog::Column& column, const types::Value& value
   }
 }
 
-void check_domain_fields(Oid type, const types::Value& row, SessionContext& session) {
+void check_domain_fields(Oid type, const types::Value& row, SessionContext& session,
+                         std::span<const ResultColumn> sources) {
   if (!types::is_row_type(type) || row.is_null() ||
       session.get_transaction().get_catalog()->get_domains().empty()) {
     return;
@@ -39,7 +51,10 @@ void check_domain_fields(Oid type, const types::Value& row, SessionContext& sess
       continue;
     }
     // A function can alter the table after its result type was resolved.
-    if (index < record.fields.size() && record.field_types[index] == column.type.oid) {
+    if (column.domain_oid != kInvalidOid && index < record.fields.size() &&
+        record.field_types[index] == column.type.oid &&
+        (index >= sources.size() ||
+         find_source_domain(sources[index], *catalog) != column.domain_oid)) {
       check_domain_field(column, record.fields[index], session);
     }
     ++index;

@@ -12,6 +12,7 @@
 #include "sql/engine/statement_plan.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/subquery.h"
+#include "sql/nested/enum_labels.h"
 #include "sql/parser/statement_name.h"
 #include "transaction/transaction.h"
 #include "types/record.h"
@@ -101,12 +102,17 @@ Invocation::Invocation(RoutineHost& host, const catalog::Routine* routine)
       was_view_frozen_(visibility_.is_view_frozen()),
       caller_view_(visibility_.get_view()) {
   visibility_.set_view_frozen(is_read_only_);
-  ++session_.get_nesting().depth;
+  if (session_.get_nesting().depth++ == 0) {
+    initial_catalog_ = visibility_.get_committed_catalog();
+    session_.get_nesting().initial_catalog = initial_catalog_.get();
+  }
   session_.get_nesting().function_depth += is_function_ ? 1 : 0;
 }
 
 Invocation::~Invocation() {
-  --session_.get_nesting().depth;
+  if (--session_.get_nesting().depth == 0) {
+    session_.get_nesting().initial_catalog = nullptr;
+  }
   session_.get_nesting().function_depth -= is_function_ ? 1 : 0;
   visibility_.set_view_frozen(was_view_frozen_);
   visibility_.restore_view(std::move(caller_view_));
@@ -203,6 +209,16 @@ void Invocation::make_plan(const SqlFragment& fragment, PreparedFragment& prepar
   engine.share_plan(prepared.plan);
 }
 
+// A statement with a cursor does this to its parameters, after its locks.
+void Invocation::update_variable_labels(const SqlFragment& fragment) {
+  for (const VariableName& name : fragment.variables) {
+    if (auto& [value, type] = variables_[name.slot];
+        can_have_labels(type.oid) && have_enums_changed(session_)) [[unlikely]] {
+      value = update_labels(value, type.oid, session_);
+    }
+  }
+}
+
 types::Row Invocation::collect_parameters(const SqlFragment& fragment) const {
   types::Row parameters;
   parameters.reserve(fragment.variables.size());
@@ -260,6 +276,7 @@ bool Invocation::is_simple_expression(const Plan* plan) {
 }
 
 TypedValue Invocation::evaluate_fragment(const SqlFragment& fragment) {
+  update_variable_labels(fragment);
   if (fragment.is_variable) {
     return variables_[fragment.variables[0].slot];
   }

@@ -61,6 +61,7 @@ class Invocation {
   PreparedFragment& refresh_plan(const SqlFragment& fragment);
   void encode_record_shape(const SqlFragment& fragment, std::string& shape) const;
   void make_plan(const SqlFragment& fragment, PreparedFragment& prepared);
+  void update_variable_labels(const SqlFragment& fragment);
   types::Row collect_parameters(const SqlFragment& fragment) const;
   NestedCursor open_statement(PlanPtr& plan, const Statement& utility, types::Row parameters);
   void check_permitted(const Plan* plan, const Node& statement) const;
@@ -72,6 +73,7 @@ class Invocation {
   const bool is_read_only_;
   const bool was_view_frozen_;
   transaction::StatementView caller_view_;
+  catalog::CatalogPtr initial_catalog_;  // Of NestingState, in the outermost invocation.
   std::vector<TypedValue> variables_;
   std::vector<PreparedFragment> prepared_fragments_;  // By SqlFragment::index.
   std::string shape_buffer_;

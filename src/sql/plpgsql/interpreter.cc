@@ -437,7 +437,7 @@ class Interpreter {
       runtime::yield_if_due();
       const std::span<const Value> row = cursor.get_row();
       Value value = fields != nullptr ? fields->make_record({row.begin(), row.end()}) : row[0];
-      check_domain_fields(type.oid, value, invocation_.get_session());
+      check_domain_fields(type.oid, value, session_, *source.query.find_columns());
       result_->add_value(std::move(value));
     }
     set_found(row_count_ > 0);
@@ -574,7 +574,8 @@ class Interpreter {
     const bool has_row = source.query.cursor->fetch_row();
     if (has_row || clears_targets) {
       variables_.assign_row(targets, source.fields,
-                            has_row ? source.query.cursor->get_row() : std::span<const Value>());
+                            has_row ? source.query.cursor->get_row() : std::span<const Value>(),
+                            *source.query.find_columns());
     }
     return has_row;
   }
@@ -620,7 +621,7 @@ class Interpreter {
     } else if (statement.is_strict) {
       throw Error(kNoDataFound, "query returned no rows");
     }
-    variables_.assign_row(statement.targets, fields, row);
+    variables_.assign_row(statement.targets, fields, row, *query.find_columns());
   }
 
   Flow execute_action(const Execute& statement) {

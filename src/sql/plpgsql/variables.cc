@@ -60,6 +60,15 @@ void Variables::reset_variable(Slot slot) {
   values_[slot] = {{}, type};
 }
 
+Value Variables::convert_fields(const types::Record& record, Oid row_type) const {
+  const types::RowFields fields = invocation_.get_catalog().resolve_row_type(row_type);
+  types::Row row(fields.types.size());
+  for (size_t i = 0; i < std::min(row.size(), record.fields.size()); ++i) {
+    row[i] = convert_value({record.fields[i], record.field_types[i]}, fields.types[i]);
+  }
+  return fields.make_record(std::move(row));
+}
+
 Value Variables::convert_value(const TypedValue& value, types::Type type) const {
   const Oid source = value.type.oid;
   if (value.value.is_null() || (source == type.oid && type.typmod == types::kNoTypmod)) {
@@ -67,17 +76,8 @@ Value Variables::convert_value(const TypedValue& value, types::Type type) const 
   }
   const types::FormatOptions& options = invocation_.get_session().get_format_options();
   if (types::is_record_type(source) && types::is_row_type(type.oid)) {
-    const types::Record& record = value.value.get_record();
-    const types::RowFields fields = invocation_.get_catalog().resolve_row_type(type.oid);
-    types::Row row(fields.types.size());
-    for (size_t i = 0; i < std::min(row.size(), record.fields.size()); ++i) {
-      row[i] = convert_value({record.fields[i], record.field_types[i]}, fields.types[i]);
-    }
-    Value result = fields.make_record(std::move(row));
-    // SELECT INTO assigns a row of NULLs if it finds none.
-    if (!std::ranges::all_of(record.fields, &Value::is_null)) {
-      check_domain_fields(type.oid, result, invocation_.get_session());
-    }
+    Value result = convert_fields(value.value.get_record(), type.oid);
+    check_domain_fields(type.oid, result, invocation_.get_session());
     return result;
   }
   constexpr auto kContext = types::CastContext::kAssignment;
@@ -201,13 +201,19 @@ void Variables::assign_value(const Target& target, const TypedValue& value) {
 }
 
 void Variables::assign_row(const Targets& targets, const types::RowFields& fields,
-                           std::span<const Value> row) {
+                           std::span<const Value> row, std::span<const ResultColumn> sources) {
   if (targets.size() == 1 && targets[0].field_name.empty() &&
       types::is_record_type(declared_types_[targets[0].slot].oid)) {
     types::Row values(row.begin(), row.end());
     values.resize(fields.types.size());
-    return assign_variable(targets[0].slot,
-                           {fields.make_record(std::move(values)), types::kRecord});
+    TypedValue record{fields.make_record(std::move(values)), types::kRecord};
+    if (const Oid type = declared_types_[targets[0].slot].oid; types::is_row_type(type)) {
+      record = {convert_fields(record.value.get_record(), type), type};
+      if (!row.empty()) {
+        check_domain_fields(type, record.value, invocation_.get_session(), sources);
+      }
+    }
+    return assign_variable(targets[0].slot, record);
   }
   for (size_t index = 0; index < targets.size(); ++index) {
     assign_value(targets[index], index < row.size() ? TypedValue{row[index], fields.types[index]}

@@ -26,14 +26,16 @@ class Variables {
   void assign_value(const Target& target, const TypedValue& value);
 
   // A single target that is a record takes the whole `row`, which is empty for a row of NULLs.
+  // `sources` are the columns of the query that gave it, if any.
   void assign_row(const Targets& targets, const types::RowFields& fields,
-                  std::span<const types::Value> row);
+                  std::span<const types::Value> row, std::span<const ResultColumn> sources = {});
 
   // Uses an assignment cast if there is one, and otherwise the value's text.
   types::Value convert_value(const TypedValue& value, types::Type type) const;
 
  private:
   types::Type resolve_type(const TypeReference& reference) const;
+  types::Value convert_fields(const types::Record& record, Oid row_type) const;
   void assign_variable(Slot slot, const TypedValue& value);
   void charge_variable(Slot slot);
   void assign_field(const Target& target, const TypedValue& value);

@@ -59,7 +59,7 @@ class RowConverter {
       values.push_back(convert_column(row, values.size(), type));
     }
     types::Value record = fields_->make_record(std::move(values));
-    check_domain_fields(type_.oid, record, session_);
+    check_domain_fields(type_.oid, record, session_, *columns_);
     return record;
   }
 

@@ -1,6 +1,7 @@
 #include "sql/routine/trigger_function.h"
 
 #include "sql/binder/scope.h"
+#include "sql/functions/domain_fields.h"
 #include "sql/nested/invocation.h"
 #include "sql/plpgsql/interpreter.h"
 #include "transaction/transaction.h"
@@ -50,6 +51,15 @@ types::Row read_returned_row(const TypedValue& result, const catalog::Table& tab
   return row;
 }
 
+// The writer checks domains with the table's constraints, which is after the BEFORE triggers.
+void check_new_values(const TriggerCall& call, SessionContext& session) {
+  for (const catalog::Column& column : call.table.columns) {
+    if (column.domain_oid != kInvalidOid && !column.is_generated()) {
+      check_domain_field(column, call.new_row[column.number - 1], session);
+    }
+  }
+}
+
 std::string_view get_operation_name(uint32_t operation) {
   return operation == trigger_type::kInsert   ? "INSERT"
          : operation == trigger_type::kUpdate ? "UPDATE"
@@ -96,6 +106,9 @@ types::Row run_trigger(const TriggerCall& call, RoutineHost& host) {
   const types::RowFields fields = catalog->resolve_row_type(types::get_row_type(table.oid));
   const bool is_before = trigger.has_type(trigger_type::kBefore);
   const bool is_row = trigger.has_type(trigger_type::kRow);
+  if (is_before && !call.new_row.empty()) {
+    check_new_values(call, session);
+  }
   const TypedValue table_name{Value::from_text(table.name), types::kName};
   TypedValue variables[] = {
       // In the order of plpgsql::kTriggerVariableNames.

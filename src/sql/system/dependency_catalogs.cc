@@ -38,9 +38,6 @@ class DependencyWriter {
     }
     std::ranges::for_each(iterate_with_yields(list_visible_row_types(catalog_)),
                           [this](Oid type) { add_row_type(type); });
-    for (const auto& [oid, routine] : iterate_with_yields(catalog_.list_routines())) {
-      add_routine(*routine);
-    }
     for (const auto& [oid, schema] : iterate_with_yields(catalog_.get_schemas())) {
       for (const catalog::Extension& extension : schema->extensions) {
         add_row({kExtensionCatalogOid, extension.oid}, {kNamespaceCatalogOid, oid});
@@ -48,6 +45,9 @@ class DependencyWriter {
     }
     for (const auto& [oid, sequence] : rows_.list_sequences()) {
       add_sequence(*sequence);
+    }
+    for (const auto& [oid, routine] : iterate_with_yields(catalog_.list_routines())) {
+      add_routine(*routine);
     }
     visit_column_oids(catalog_, rows_, [this](const catalog::Table& table, Oid first_oid) {
       add_row({kClassCatalogOid, table.oid}, {kNamespaceCatalogOid, table.schema_oid});
@@ -132,6 +132,10 @@ class DependencyWriter {
     add_row(address, {kNamespaceCatalogOid, routine.schema_oid});
     for (const Oid type : routine.list_used_types()) {
       add_type_reference(address, type);
+    }
+    for (const catalog::RoutineParameter& parameter : routine.parameters) {
+      add_sequence_references(address, parameter.default_expression);
+      add_routine_references(address, parameter.default_expression, {});
     }
   }
 

@@ -116,10 +116,18 @@ std::optional<IndexEntry> RowWriter::find_index_entry(const catalog::Table& tabl
 // A new row id cannot exist or conflict, so it needs no lock and no read. Other transactions find
 // the row only after it is applied, or through a unique key, whose pending version needs the row's.
 LockedKey RowWriter::allocate_row_id_key(const catalog::Table& table) {
-  const std::string key = make_row_id_key(
-      table, next_row_id_ ? *std::exchange(next_row_id_, std::nullopt)
-                          : context_.get_primary_state().get_counters().allocate_value(
-                                get_row_id_sequence()));
+  const auto allocate_key = [&] {
+    return make_row_id_key(table, next_row_id_
+                                      ? *std::exchange(next_row_id_, std::nullopt)
+                                      : context_.get_primary_state().get_counters().allocate_value(
+                                            get_row_id_sequence()));
+  };
+  std::string key = allocate_key();
+  // A temporary table that has lost its primary key with a type still has the rows' old keys.
+  for (std::string row;
+       table.is_temporary() && context_.find_temporary_tables()->read_value(key, SIZE_MAX, row);) {
+    key = allocate_key();
+  }
   return std::ranges::any_of(table.indexes, &catalog::Index::is_unique)
              ? keys_.lock_new_key(key)
              : LockedKey{context_.get_write_state().copy_bytes(key)};

@@ -23,4 +23,17 @@ CREATE FUNCTION reduce_net() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.net
 CREATE TRIGGER reduce BEFORE INSERT ON loads FOR EACH ROW EXECUTE FUNCTION reduce_net()
 INSERT INTO loads VALUES ('c', 2) RETURNING loads::text
 INSERT INTO loads VALUES ('c', 1)
+DO $$DECLARE r loads%ROWTYPE; BEGIN r := ROW(NULL, NULL); END$$
+DO $$DECLARE r loads%ROWTYPE; BEGIN SELECT NULL::text, NULL::int INTO r; END$$
+-- A trigger does not see an invalid value.
+CREATE OR REPLACE FUNCTION reduce_net() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.net := 1; NEW.code := 'z'; RETURN NEW; END$$
+CREATE TRIGGER correct BEFORE UPDATE ON loads FOR EACH ROW EXECUTE FUNCTION reduce_net()
+INSERT INTO loads VALUES ('d', 0)
+INSERT INTO loads (net) VALUES (1)
+UPDATE loads SET net = 0
+-- A column of the domain is trusted, also after an outer join.
+DO $$DECLARE r loads; BEGIN SELECT l.* INTO r FROM (SELECT) s LEFT JOIN loads l ON false; FOR r IN SELECT l.code, 1 FROM (SELECT) s LEFT JOIN loads l ON false LOOP END LOOP; END$$
+CREATE OR REPLACE FUNCTION make_load(n int) RETURNS loads LANGUAGE sql AS $$SELECT l.* FROM (SELECT) s LEFT JOIN loads l ON false$$
+CREATE OR REPLACE FUNCTION list_loads() RETURNS SETOF loads LANGUAGE plpgsql AS $$BEGIN RETURN QUERY SELECT l.* FROM (SELECT) s LEFT JOIN loads l ON false; END$$
+SELECT make_load(1)::text, list_loads()::text
 DROP FUNCTION make_load, list_loads; DROP TABLE loads; DROP FUNCTION reduce_net; DROP DOMAIN weight, code
