@@ -113,6 +113,7 @@ The files `bug-*.md` analyze [open bugs](../docs/known-issues.md), and [bugs/](b
 
 ## Measured runs
 
+[runs-0.4.0-development](runs-0.4.0-development.md),
 [runs-0.4.0-final](runs-0.4.0-final.md), [runs-0.4.0-peak-day](runs-0.4.0-peak-day.md),
 [runs-0.4.0-uncached](runs-0.4.0-uncached.md), [runs-0.4.0-zone-loss](runs-0.4.0-zone-loss.md),
 [runs-0.1.0-faults](runs-0.1.0-faults.md), [runs-0.1.0-interfaces](runs-0.1.0-interfaces.md),

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Release 0.3.0 (83c7b1d) misses the customer's 20,000 transactions/s when the clients are on other machines,
+Release 0.3.0 (83c7b1d) misses the required 20,000 transactions/s when the clients are on other machines,
 because each order holds its inventory row for a round trip. Commit 2f34b4c has reservable columns, which
 remove that wait, and many other features. It branched from 0.2.0, never passed CI, and lacks 0.3.0's fixes.
 

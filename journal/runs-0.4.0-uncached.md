@@ -189,7 +189,7 @@ A comparison needs a fixed primary, and a load for each build.
 ## Thirty minutes
 
 Short runs end before compaction reaches its steady state, and before the updates have spread over the levels. Does the
-cluster hold the customer's present 20,000/s for a whole peak day on 12 GB in 1.2 GB, and which phase is the worst?
+cluster hold 20,000/s for a whole peak day on 12 GB in 1.2 GB, and which phase is the worst?
 
 This is c3b5e06, before the profile-guided build, with 92 million parcels (11.9-12.1 GB) and `--rate 20000 --phase-seconds 164`. The
 `reports` phase was omitted, because its spill does not fit on these disks. **The tables were written down before the checker had

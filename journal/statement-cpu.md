@@ -2,7 +2,7 @@
 
 ## Problem
 
-After [two](session-cpu.md) [rounds](peak-day-cpu.md) of tuning, the queue for a session thread was still the largest wait on
+After [two](session-cpu.md) [passes](peak-day-cpu.md) of tuning, the queue for a session thread was still the largest wait on
 an 8-core primary. The goal was 40,000 instructions per transaction in the session threads, by removing layers.
 **It is missed:** the mix went from 70,000 to 55,000, and the basket mix from 99,000 to 86,000.
 
