@@ -31,6 +31,10 @@ the session instead of repeating it.
 The first version subscribed after the commit. The comparison with PostgreSQL showed that `NOTIFY c; LISTEN c` in one
 transaction delivers, so the hub now gets the new channels just before the commit.
 
+A session that moved got the history after its LSN, and then everything that its new node published. An idle session stays
+on a former primary, whose replay can be ahead of its successor's, so it could get a notification from both. A random fault
+run found that once (seed 9101). The session now skips the commits up to its LSN.
+
 The chunks of a large commit are held in memory until its commit record. A standby that restarts in between has lost
 some, and ends its listeners at that record. Storing them would have changed the format of open transactions for a case
 that lasts seconds.

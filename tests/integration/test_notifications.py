@@ -9,7 +9,7 @@ import pytest
 
 from harness.gateway import start_gateway
 from harness.system import wait_until
-from tests.integration.slot_support import capture_sql_state
+from tests.integration.slot_support import capture_sql_state, hold_injection_point
 from tests.integration.sql_outcome import capture_outcome
 
 STATEMENTS = """
@@ -128,6 +128,21 @@ def test_listener_moves_and_misses_nothing(shared_cluster, is_direct):
             assert connection.execute("SELECT pg_is_in_recovery()").fetchone() == (False,)
             send_notification()
             assert listener.wait_for_payloads(len(expected)) == expected
+
+
+def test_listener_that_moves_to_a_lagging_primary_repeats_nothing(cluster):
+    with cluster.get_primary().connect() as connection, ThreadPoolExecutor(1) as executor:
+        listener = Listener(connection)
+        primary = cluster.get_standbys()[0]
+        cluster.switch_primary(primary)
+        with hold_injection_point(primary, "replay_before_publication"):
+            future = executor.submit(primary.execute, "NOTIFY orders, 'first'")
+            # The idle session is still on the former primary, and moves with its next request.
+            assert listener.wait_for_payloads(1) == ["first"]
+            connection.execute("SHOW application_name")
+        future.result()
+        primary.execute("NOTIFY orders, 'second'")
+        assert listener.wait_for_payloads(2) == ["first", "second"]
 
 
 def test_idle_listener_survives_a_killed_primary(cluster):

@@ -79,7 +79,8 @@ void ChannelListener::write_notifications() {
   protocol::Connection& connection = session_.get_connection();
   for (const transaction::NotificationHub::EntryPtr& entry : *entries) {
     const auto [process_id, channel, payload] = transaction::decode_notification(entry->value);
-    if (get_channels().contains(channel)) {
+    // The session can have come from a node whose replay was ahead of this one's.
+    if (entry->commit_lsn > sent_lsn_ && get_channels().contains(channel)) {
       protocol::MessageWriter writer(connection.get_output(),
                                      protocol::BackendType::kNotificationResponse);
       writer.write_big_endian(process_id);
