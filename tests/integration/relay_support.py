@@ -22,6 +22,7 @@ class LinkProxy:
         self.drop_trigger = None  # The next output with these bytes sets drops_output.
         self.rewrite_input = lambda data: data
         self.before_output = lambda: None
+        self.receive_buffer_size = None  # For the node's output. By default, the kernel grows it.
         self._node_address = get_client_address(node)
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = "{}:{}".format(*self._listener.getsockname())
@@ -39,6 +40,9 @@ class LinkProxy:
             with (contextlib.suppress(OSError), self._listener.accept()[0] as self._gateway_socket,
                   socket.create_connection(self._node_address.split(":")) as node_socket):
                 self.drops_output = False
+                if self.receive_buffer_size:
+                    node_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF,
+                                           self.receive_buffer_size)
                 self._forward_data(node_socket)
 
     def _forward_data(self, node_socket):

@@ -124,6 +124,7 @@ def test_stopped_backup_releases_its_wal_on_a_full_disk(node, stack, tmp_path):
     is_resumed = threading.Event()
     stack.callback(is_resumed.set)
     proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
+    proxy.receive_buffer_size = 256 << 10  # Otherwise the backup could release a whole segment.
     proxy.before_output = lambda: len(proxy.node_output) < 2 * MIB or is_resumed.wait()  # Trigger.
     backup = stack.enter_context(subprocess.Popen(
         [node.cluster.binary, "backup", "create", "--output-directory", tmp_path / "backup",
