@@ -3,9 +3,12 @@
 import shutil
 from pathlib import Path
 
-from tests.integration.slot_support import CREATE_TABLE, insert_items
-from tests.known_issues.support import (HUNG_DELAY_MS, launch_node, mark_open_bug, poll_condition,
-                                        poll_response)
+from tests.integration.archive_support import (change_setting, create_archive, get_oldest_lsn,
+                                               read_metric, wait_for_archive)
+from tests.integration.slot_support import CREATE_TABLE, hold_injection_point, insert_items
+from tests.integration.test_exhausted_resources import start_with_small_standby, write_wal
+from tests.known_issues.support import (HUNG_DELAY_MS, MIB, launch_node, mark_open_bug,
+                                        poll_condition, poll_response)
 
 
 @mark_open_bug("boot-state-misses-snapshot-rollback", is_race=True)
@@ -44,3 +47,31 @@ def test_hung_read_is_cancelled(node, restart_with_faults, connect, stack):
     faults.read_delay_ms = HUNG_DELAY_MS  # Trigger.
     session.pgconn.send_query(b"SELECT max(id) FROM items")
     assert poll_response(session, 1.5)
+
+
+@mark_open_bug("archive-misses-wal")
+def test_archive_is_not_written_below_its_unmounted_volume(node, tmp_path):
+    mount_point = create_archive(tmp_path)
+    change_setting(node, "wal_archive_directory", mount_point)
+    wait_for_archive(node)
+    mount_point.rename(tmp_path / "volume")
+    mount_point.mkdir()  # Trigger: an unmounted volume leaves an empty directory.
+    assert not poll_condition(lambda: any(mount_point.iterdir()), 30)
+
+
+@mark_open_bug("archive-misses-wal", is_race=True)
+def test_backlog_that_commits_need_leaves_no_gap(start_cluster, tmp_path):
+    primary, standby = start_with_small_standby(start_cluster)
+    change_setting(standby, "wal_archive_directory", create_archive(tmp_path))
+    wait_for_archive(standby)
+    with hold_injection_point(standby, "archive_before_access"):  # A slow volume.
+        end_lsn = primary.cluster.get_wal_lsn()
+        standby.pause()
+        write_wal(primary, 120)
+        [other_standby] = set(primary.cluster.nodes) - {primary, standby}
+        standby.resume()
+        other_standby.kill()  # Trigger.
+        poll_condition(lambda: get_oldest_lsn(standby) > end_lsn + 32 * MIB, 5)
+    primary.cluster.wait_for_replay()
+    wait_for_archive(standby)
+    assert read_metric(standby, "walshift_archive_gaps_total") == 0
