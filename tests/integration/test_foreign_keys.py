@@ -63,6 +63,21 @@ def test_copy_checks_keys_after_the_last_row(connection):
     assert connection.execute("SELECT count(*) FROM tree").fetchone() == (2,)
 
 
+def test_children_before_their_deferred_parents_take_linear_time(connection):
+    """A scan of the unindexed child table for each missing parent would take minutes."""
+    row_count = 50000
+    with connection.transaction(force_rollback=True):
+        connection.execute("""SET LOCAL statement_timeout = '30s';
+            CREATE TABLE late_parents (id int PRIMARY KEY);
+            CREATE TABLE early_children (parent_id int REFERENCES late_parents
+                                         DEFERRABLE INITIALLY DEFERRED)""")
+        with connection.cursor().copy("COPY early_children FROM STDIN") as copy:
+            copy.write("".join(f"{key + 1}\n" for key in range(row_count)))
+        connection.execute(f"INSERT INTO late_parents SELECT generate_series(2, {row_count})")
+        with pytest.raises(errors.ForeignKeyViolation, match=r"\(parent_id\)=\(1\)"):
+            connection.execute("SET CONSTRAINTS ALL IMMEDIATE")
+
+
 def test_cascade_has_no_depth_limit(connection):
     connection.execute("""
         CREATE TABLE chain (id int PRIMARY KEY, previous int REFERENCES chain ON DELETE CASCADE);

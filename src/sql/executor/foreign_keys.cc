@@ -362,9 +362,10 @@ class Enforcer {
   void check_child(const KeyReference& reference, const Row& row) {
     record_pending_check(*reference.child, *reference.key);
     // An action or user-defined code can have updated or deleted the row since it was written.
+    // has_child can scan the table, so a deferred key leaves that to check_violation.
     const bool is_row_current = writers_.empty() && session_.get_nesting().write == nullptr;
-    if (!lock_parent(reference, row) && (is_row_current || has_child(reference, row)) &&
-        !defer_violation(reference, row, session_)) {
+    if (!lock_parent(reference, row) && !defer_violation(reference, row, session_) &&
+        (is_row_current || has_child(reference, row))) {
       throw make_child_error(reference, row, session_);
     }
   }
