@@ -31,7 +31,7 @@ std::optional<uint64_t> compute_file_fingerprint(const Path& directory, const Pa
   const Path stem_path = Path(relative_path).replace_extension();
   const Path table_path =
       relative_path == storage::get_parity_path(stem_path) ? stem_path : relative_path;
-  if (table_path.extension() != ".sst") {
+  if (table_path.extension() != ".sst" || !std::filesystem::exists(directory / table_path)) {
     return std::nullopt;
   }
   const File file(directory / table_path, File::Mode::kRead);

@@ -1,5 +1,6 @@
 """`backup create --previous-backup`, `backup verify`, `backup prune` and `backup seed`."""
 
+import itertools
 import shutil
 
 from harness.system import run_command, wait_until
@@ -73,6 +74,16 @@ def test_damaged_or_unrelated_files_are_not_reused(start_cluster, tmp_path):
         assert find_largest_file(backup).stat().st_nlink == 1
         with restore_cluster(node.cluster.binary, backup) as restored:
             assert restored.nodes[0].execute(READ_DIGEST) == node.execute(READ_DIGEST)
+
+
+def test_table_file_that_the_previous_backup_has_lost_is_copied_again(node, tmp_path):
+    insert_items(node, 1000)
+    backups = (create_backup(node, tmp_path / str(number)) for number in itertools.count())
+    parity_path = wait_until(lambda: next(next(backups).glob("store/*.parity"), None),
+                             "a backup with a parity file")
+    parity_path.with_suffix("").unlink()
+    backup = create_backup(node, tmp_path / "next", "--previous-backup", parity_path.parents[1])
+    run_backup_command(node.cluster, "verify", "--backup-directory", backup)
 
 
 def test_pruning_keeps_the_newest_backups_restorable(start_cluster, tmp_path):
