@@ -39,6 +39,22 @@ def test_invalid_value_is_rejected(connection):
             for statement in EXPECTED_STATES} == EXPECTED_STATES
 
 
+def test_signature_does_not_ignore_a_length_or_precision(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("""CREATE DOMAIN price AS numeric(8, 2); CREATE DOMAIN label AS text;
+                              CREATE TABLE offers (total price, code varchar(3))""")
+        function = "CREATE OR REPLACE FUNCTION g({}) RETURNS {} LANGUAGE sql AS 'SELECT 1.239'"
+        for statement in (function.format("price", "numeric"), function.format("", "price"),
+                          function.format("price[]", "numeric"),
+                          function.format("offers.total%TYPE", "numeric"),
+                          "PREPARE p (price) AS SELECT $1"):
+            with pytest.raises(psycopg.errors.FeatureNotSupported, match="domain price"):
+                with connection.transaction():
+                    connection.execute(statement)
+        # As in PostgreSQL, a signature ignores the modifiers of other types.
+        connection.execute(function.format("label, offers.code%TYPE, char(1)", "numeric(8, 2)"))
+
+
 def test_bind_parameter_and_large_copy_are_checked(connection):
     with pytest.raises(psycopg.errors.CheckViolation):
         connection.execute("SELECT %s::weight", [0])

@@ -1,6 +1,7 @@
 #include "server/session/session.h"
 #include "server/utility/utility.h"
 #include "sql/binder/binder.h"
+#include "sql/binder/domain_binder.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/lexer.h"
@@ -78,7 +79,8 @@ void check_execute_chain(Session& session, std::string name) {
 CursorPtr execute_prepare(Session& session, const sql::Statement& statement) {
   std::vector<Oid> parameter_oids;
   for (const sql::Node& type_name : (*statement.root)["argtypes"]) {
-    parameter_oids.push_back(sql::resolve_type_name(type_name, make_bind_environment(session)).oid);
+    parameter_oids.push_back(
+        sql::resolve_signature_type(type_name, make_bind_environment(session)));
   }
   session.get_statements().unload_statements();
   session.get_statements().add_statement((*statement.root)["name"].get_string(),

@@ -1,5 +1,6 @@
 #include "sql/binder/domain_binder.h"
 
+#include "sql/binder/binder.h"
 #include "sql/binder/expression_binder.h"
 #include "sql/parser/parser.h"
 
@@ -13,6 +14,22 @@ types::Value require_constraint(const FunctionCall& call) {
     return call[0];
   }
   throw make_domain_violation(call[2].get_text(), call[3].get_text());
+}
+
+// `type_name` must be valid. Returns nullptr unless it names a domain, an array of one, or a column
+// of one.
+const catalog::Domain* find_signature_domain(const Node& type_name,
+                                             const BindEnvironment& environment) {
+  const catalog::Catalog& catalog = environment.catalog;
+  const std::vector<std::string> names = type_name["names"].get_strings();
+  if (!type_name["pct_type"]) {
+    return catalog.find_domain(types::get_scalar_type(catalog.resolve_user_type(
+        names.size() > 1 ? names.end()[-2] : "", names.back(), environment.search_path)));
+  }
+  const catalog::RowType row_type = *catalog.find_row_type(
+      resolve_row_type_name(std::span(names).first(names.size() - 1), environment).oid);
+  return catalog.find_domain(
+      std::ranges::find(row_type.columns, names.back(), &catalog::Column::name)->domain_oid);
 }
 
 }  // namespace
@@ -47,6 +64,21 @@ types::Type get_alias_type(const catalog::Domain& domain, bool is_array) {
   }
   const types::Type type = domain.value.type;
   return {is_array ? types::get_array_type(type.oid) : type.oid, type.typmod};
+}
+
+Oid resolve_signature_type(const Node& type_name, const BindEnvironment& environment) {
+  const types::Type type = type_name["pct_type"]
+                               ? resolve_column_type(type_name["names"].get_strings(), environment)
+                               : resolve_element_type_name(type_name, environment);
+  if (const catalog::Domain* domain = find_signature_domain(type_name, environment);
+      domain != nullptr && type.typmod != types::kNoTypmod) {
+    throw Error(
+        sql_state::kFeatureNotSupported,
+        "domain {} has a length or precision, and is not supported for a parameter or result",
+        domain->name)
+        .with_hint("Use the base type, and cast the value to the domain.");
+  }
+  return type.oid;
 }
 
 Expression make_domain_cast(Expression value, const catalog::Domain& domain, Scope& scope) {

@@ -12,6 +12,10 @@ const catalog::Domain* find_named_domain(const Node& type_name, const BindEnviro
 // has constraints.
 types::Type get_alias_type(const catalog::Domain& domain, bool is_array);
 
+// Resolves a TypeName node, which can be column%TYPE, of a parameter or result. Those have no type
+// modifier, so it throws 0A000 for a domain with one.
+Oid resolve_signature_type(const Node& type_name, const BindEnvironment& environment);
+
 // Returns 23514, or 23502 if `check_name` is empty.
 Error make_domain_violation(std::string_view domain_name, std::string_view check_name);
 

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "sql/binder/domain_binder.h"
 #include "sql/ddl/routine_dependencies.h"
 #include "sql/ddl/statements.h"
 #include "sql/functions/compiled_routine.h"
@@ -32,14 +33,6 @@ void require_definition(bool condition, fmt::format_string<Arguments...> format,
   }
 }
 
-// A signature has no type modifiers, and can have column%TYPE.
-Oid resolve_signature_type(const Node& type_name, Context& context) {
-  const BindEnvironment environment = context.make_bind_environment();
-  return type_name["pct_type"]
-             ? resolve_column_type(type_name["names"].get_strings(), environment).oid
-             : resolve_element_type_name(type_name, environment).oid;
-}
-
 Language resolve_language(const std::string& name) {
   if (name == "sql" || name == "plpgsql") {
     return name == "sql" ? Language::kSql : Language::kPlpgsql;
@@ -59,9 +52,10 @@ RoutineParameter read_parameter(const Node& node, Context& context) {
       {"FUNC_PARAM_TABLE", ParameterMode::kTable},
       {"FUNC_PARAM_VARIADIC", ParameterMode::kVariadic}};
   require_definition(!node["argType"]["setof"], "functions cannot accept set arguments");
-  RoutineParameter parameter{node["name"].get_string(),
-                             resolve_signature_type(node["argType"], context),
-                             kModes.at(node["mode"].get_string())};
+  RoutineParameter parameter{
+      node["name"].get_string(),
+      resolve_signature_type(node["argType"], context.make_bind_environment()),
+      kModes.at(node["mode"].get_string())};
   if (const Node& value = node["defexpr"]) {
     require_definition(parameter.is_input(), "only input parameters can have default values");
     if (parameter.mode == ParameterMode::kVariadic ||
@@ -143,7 +137,8 @@ void read_result_type(const Node& type_name, Routine& routine, Context& context)
   }
   require_definition(type_name || output_type != kInvalidOid,
                      "function result type must be specified");
-  routine.result_type_oid = type_name ? resolve_signature_type(type_name, context) : output_type;
+  routine.result_type_oid =
+      type_name ? resolve_signature_type(type_name, context.make_bind_environment()) : output_type;
   routine.returns_set = type_name["setof"].get_boolean();
   require_definition(output_type == kInvalidOid || output_type == routine.result_type_oid,
                      "function result type must match the OUT parameters");
@@ -309,7 +304,7 @@ const Routine* resolve_routine(const Node& signature, Context& context, bool is_
     if (!signature["args_unspecified"]) {
       std::vector<Oid> input_types;
       for (const Node& type_name : signature["objargs"]) {
-        input_types.push_back(resolve_signature_type(type_name, context));
+        input_types.push_back(resolve_signature_type(type_name, context.make_bind_environment()));
       }
       std::erase_if(routines, [&](const Routine* candidate) {
         return candidate->list_input_types() != input_types;
