@@ -95,6 +95,16 @@ QUERIES = [
     "'local_slot', NULL, NULL, 'proto_version', '1', 'publication_names', 'all_tables')",
 ]
 
+
+def list_load_statements(table):
+    """A bulk insert and a sorted index build. The table is unlogged, to keep the streams short."""
+    return [f"CREATE UNLOGGED TABLE {table} (id int PRIMARY KEY, code int, padding text)",
+            f"INSERT INTO {table} SELECT n, -n, repeat('x', 900) FROM generate_series(1, 2000) n",
+            f"CREATE UNIQUE INDEX CONCURRENTLY ON {table} (code)"]
+
+
+SHARD_CHANGES = ("pg_logical_slot_peek_binary_changes('shard_slot', NULL, NULL,"
+                 " 'proto_version', '1', 'publication_names', 'events')")
 VERSION_4_STATEMENTS = [
     "CREATE EXTENSION pgcrypto",
     "ALTER ROLE consumer SET statement_timeout = '7min'",
@@ -110,6 +120,44 @@ VERSION_4_STATEMENTS = [
     "UPDATE audit.stock SET quantity = quantity - 3 WHERE id = 1",
     "UPDATE audit.stock SET label = label || '!' WHERE id = 1",
     "ANALYZE audit.stock",
+    "CREATE EXTENSION pg_trgm",
+    "CREATE DOMAIN audit.amount AS numeric(8,2) NOT NULL DEFAULT 1 CHECK (VALUE > 0)",
+    "CREATE TYPE audit.summary AS (row_count bigint, total numeric)",
+    "CREATE TABLE audit.events (id int, day date, amount audit.amount, details jsonb, note text,"
+    " tags int[], origin inet, flags bit(3), PRIMARY KEY (id, day)) PARTITION BY RANGE (day)",
+    "CREATE TABLE audit.events_old PARTITION OF audit.events"
+    " FOR VALUES FROM (MINVALUE) TO ('2027-01-01') PARTITION BY HASH (id)",
+    *(f"CREATE TABLE audit.events_old_{remainder} PARTITION OF audit.events_old"
+      f" FOR VALUES WITH (MODULUS 2, REMAINDER {remainder})" for remainder in range(2)),
+    "CREATE TABLE audit.events_new PARTITION OF audit.events DEFAULT PARTITION BY LIST (id)",
+    "CREATE TABLE audit.events_listed PARTITION OF audit.events_new FOR VALUES IN (19, 20, 21)",
+    *(f"CREATE INDEX ON audit.events USING {key}" for key in
+      ("gin (details)", "gin (tags)", "gin (note gin_trgm_ops)", "hash (origin)")),
+    "CREATE PUBLICATION events FOR TABLE audit.events WITH (publish_via_partition_root)",
+    "CREATE FUNCTION audit.summarize(first_id int DEFAULT 2) RETURNS audit.summary STABLE"
+    " SECURITY DEFINER SET search_path = audit LANGUAGE sql"
+    " AS 'SELECT count(*), sum(amount) FROM events WHERE id >= first_id'",
+    "CREATE FUNCTION audit.set_note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN"
+    " NEW.note := TG_ARGV[0] || NEW.id; PERFORM pg_notify('events', NEW.note); RETURN NEW; END$$",
+    "CREATE TRIGGER set_note BEFORE INSERT ON audit.events FOR EACH ROW WHEN (NEW.note IS NULL)"
+    " EXECUTE FUNCTION audit.set_note('event ')",
+    "INSERT INTO audit.events (id, day, details, tags, origin, flags) SELECT n,"
+    " date '2026-12-13' + n, jsonb_build_object('depot', n), ARRAY[n], ('10.0.0.' || n)::inet,"
+    " '101' FROM generate_series(1, 20) n",
+    "CREATE UNLOGGED TABLE audit.cache (id int, EXCLUDE (id WITH =))",
+    "ALTER TABLE audit.cache ENABLE ROW LEVEL SECURITY",
+    "INSERT INTO audit.cache VALUES (1)",
+    *list_load_statements("audit.replayed"),
+    "CREATE TABLE audit.bulk AS SELECT 0 AS id",
+    "INSERT INTO audit.bulk SELECT generate_series(1, 2000)",
+    "SELECT pg_replication_origin_create('purge')",
+    "SELECT pg_replication_origin_session_setup('purge'); DELETE FROM audit.events WHERE id = 1",
+    "SET logical_slot_backfill = on; SET logical_slot_shard = '1/2';"
+    " SET logical_slot_ddl_messages = on;"
+    " SELECT pg_create_logical_replication_slot('shard_slot', 'pgoutput')",
+    f"SELECT count(*) FROM {SHARD_CHANGES}",
+    "UPDATE audit.events SET day = day - 10 WHERE id = 20",
+    "ALTER TABLE audit.events ADD carrier text",
 ]
 VERSION_4_QUERIES = [
     "SELECT extname FROM pg_extension ORDER BY 1",
@@ -122,6 +170,24 @@ VERSION_4_QUERIES = [
     "SELECT pubname, pubgencols FROM pg_publication ORDER BY 1",
     "SELECT subname, subenabled, subpublications FROM pg_subscription",
     "SELECT reltuples FROM pg_class WHERE oid = 'audit.stock'::regclass",
+    "SELECT tableoid::regclass::text, to_json(events)::text FROM audit.events ORDER BY id",
+    *(f"SELECT id FROM audit.events WHERE {condition}" for condition in
+      ("details @> '{\"depot\": 7}'", "tags @> '{8}'", "note LIKE '%ent 19'",
+       "origin = '10.0.0.9'", "id = 5 AND day = '2026-12-18'")),
+    "SELECT audit.summarize()::text",
+    "SELECT pg_get_triggerdef(oid) FROM pg_trigger ORDER BY 1",
+    "SELECT relname, relrowsecurity, pg_get_expr(relpartbound, oid) FROM pg_class"
+    " WHERE relnamespace = 'audit'::regnamespace ORDER BY 1",
+    "SELECT format_type(typbasetype, typtypmod), typnotnull, typdefault FROM pg_type"
+    " WHERE typname = 'amount'",
+    "SELECT * FROM audit.cache",
+    *(query for table in ("ingested", "replayed") for query in (
+        f"SELECT count(*), sum(code), sum(length(padding)) FROM audit.{table}",
+        f"SELECT id FROM audit.{table} WHERE code = -1999")),
+    "SELECT count(*), sum(id) FROM audit.bulk",
+    "SELECT roname FROM pg_replication_origin",
+    "SELECT slot_name, owner, shard, backfill_state FROM walshift_slots ORDER BY 1",
+    f"SELECT lsn::text, encode(data, 'hex') FROM {SHARD_CHANGES}",
 ]
 
 
@@ -138,11 +204,16 @@ def generate_fixture(binary, archive_path, statements, queries, upgrade_binary=N
     with create_directory("walshift-fixture-") as directory, reserve_ports() as port:
         with Cluster(binary, directory, port, 1, SETTINGS) as cluster:
             [node] = cluster.nodes
+            has_version_4 = node.get_status().get("cluster_version", 1) >= 4
             with node.connect() as connection:
                 for statement in statements:
+                    # This load stays in ingested table files, and recovery replays the later one.
+                    if statement == "CHECKPOINT" and statements is STATEMENTS and has_version_4:
+                        for load_statement in list_load_statements("audit.ingested"):
+                            connection.execute(load_statement)
                     connection.execute(statement)
             if statements is STATEMENTS:
-                if node.get_status().get("cluster_version", 1) >= 4:
+                if has_version_4:
                     queries = queries + VERSION_4_QUERIES
                     for statement in VERSION_4_STATEMENTS:
                         node.execute(statement)
