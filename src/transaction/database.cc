@@ -57,6 +57,7 @@ void Database::apply_record(const wal::Record& record) {
   if (record.type == wal::RecordType::kTermStart && record.end_lsn > applier_->get_stored_lsn() &&
       get_history_epoch(wal_.get_term_at(record.end_lsn)) >
           get_history_epoch(wal_.get_term_at(record.start_lsn))) {
+    publish_snapshot(record.start_lsn);
     applier_->prepare_history_loss();
   }
   applier_->apply_record(record);

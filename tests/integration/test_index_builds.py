@@ -15,6 +15,7 @@ import psycopg
 import pytest
 
 from harness.system import wait_until
+from tests.integration.node_support import flip_bit
 from tests.integration.slot_support import (SUCCESS, WriterThreads, capture_sql_state,
                                             hold_injection_point)
 
@@ -394,3 +395,60 @@ def test_reindex_keeps_the_index_and_its_dependents(node, target, mode):
 def test_reindex_errors(module_node, statement, state):
     module_node.execute("CREATE TABLE IF NOT EXISTS items (id int PRIMARY KEY)")
     assert capture_sql_state(module_node, statement) == state
+
+
+def write_checkpoint_and_marker(node):
+    node.execute("CREATE TABLE before_checkpoint ()")
+    node.execute("CHECKPOINT")
+    node.execute("COMMENT ON TABLE before_checkpoint IS 'first_lost_record'")
+
+
+def drop_wal_from_marker(node):
+    node.kill()
+    [path] = (path for path in node.directory.glob("wal/*.wal")
+              if b"first_lost_record" in path.read_bytes())
+    flip_bit(path, path.read_bytes().index(b"first_lost_record"))
+    node.cluster.run_command("force-primary", "--to", node.name, "--accept-data-loss")
+    node.pid = node.get_status()["pid"]
+
+
+def test_new_table_has_no_rows_of_a_rewrite_whose_wal_was_dropped(start_cluster):
+    [node] = start_cluster(1, SETTINGS).nodes
+    create_items(node)
+    write_checkpoint_and_marker(node)
+    # The reservation of the rewrite's storage id must be lost too.
+    for number in range(100):
+        node.execute(f"CREATE SCHEMA lost_{number}")
+    node.execute("ALTER TABLE items ALTER code TYPE text USING upper(code)")
+    lost_id = node.fetch_value("SELECT relfilenode FROM pg_class WHERE relname = 'items'")
+    drop_wal_from_marker(node)
+    storage_id = 0
+    while storage_id < lost_id:
+        node.execute("DROP TABLE IF EXISTS later;"
+                     "CREATE TABLE later (id int PRIMARY KEY, code text)")
+        storage_id = node.fetch_value("SELECT relfilenode FROM pg_class WHERE relname = 'later'")
+        if storage_id == lost_id - 1:
+            node.execute("TRUNCATE later")
+            storage_id += 1
+    assert storage_id == lost_id
+    assert node.fetch_value("SELECT count(*) FROM later") == 0
+    node.execute("INSERT INTO later SELECT * FROM items")
+    node.restart()
+    assert node.execute("TABLE later ORDER BY id") == node.execute("TABLE items ORDER BY id")
+
+
+def test_resumed_build_has_no_entries_of_rows_whose_wal_was_dropped(start_cluster):
+    [node] = start_cluster(1, SETTINGS).nodes
+    create_items(node)
+    with ThreadPoolExecutor(1) as executor:
+        with hold_injection_point(node, "index_build_before_step") as wait_for_hits:
+            build = executor.submit(node.execute, CREATE_INDEX)
+            wait_for_hits()
+            assert list_indexes(node) == [("items_code", False, False)]
+            write_checkpoint_and_marker(node)
+            node.execute("INSERT INTO items VALUES (0, 'lost')")
+        build.result()
+    drop_wal_from_marker(node)
+    wait_until(lambda: list_indexes(node) == [("items_code", True, True)], "the resumed build")
+    assert node.execute("SELECT id FROM items WHERE code = 'lost'") == []
+    check_index(node)

@@ -1,6 +1,7 @@
 #include "transaction/apply/applier.h"
 
 #include "runtime/task.h"
+#include "transaction/apply/lost_loads.h"
 #include "transaction/keys.h"
 #include "transaction/record/commit_record.h"
 #include "transaction/value/inline_rows.h"
@@ -78,6 +79,11 @@ void Applier::apply_record(const wal::Record& record) {
     default:
       return;
   }
+}
+
+void Applier::prepare_history_loss() {
+  erase_lost_loads(store_, *catalog_, stored_lsn_);
+  blocks_.extend_open_transactions(*catalog_);
 }
 
 void Applier::apply_entries(const wal::Record& record) {

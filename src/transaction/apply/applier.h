@@ -21,8 +21,9 @@ class Applier {
   Applier(storage::Store& store, catalog::History& history);
 
   void apply_record(const wal::Record& record);
-  // Precedes the term-start record of a new history epoch, unless the store has that.
-  void prepare_history_loss() { blocks_.extend_open_transactions(*catalog_); }
+  // Precedes the term-start record of a new history epoch, unless the store has that. No record
+  // may await write_batch.
+  void prepare_history_loss();
 
   // Writes the records applied so far. Returns false if the store already had them.
   bool write_batch(Lsn lsn);
