@@ -86,7 +86,7 @@ The replication thread took at most 0.3 µs per row here, and was not changed.
 
 The keys of a batch differ, so they can share one sequence number. RocksDB now writes only the applied LSN, and the
 memtable adds the batch's entries inside that insertion, after one `memcpy` into its arena. RocksDB's count of entries
-is then too low. Its flushes no longer verify that count, and size estimates sum the entries themselves. The
+is then too low. The memtable's iterator verifies its own count in place of RocksDB's flush, and size estimates sum the entries themselves. The
 `WriteBatch` encoder is gone.
 
 `bench.apply --catch-up --intervals 1 --seconds 4` on 16 cores of a quiet VM, in three alternating runs with checked row counts:

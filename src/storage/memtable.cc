@@ -3,8 +3,11 @@
 #include <rocksdb/version.h>
 
 #include <algorithm>
+#include <atomic>
 #include <deque>
 #include <utility>
+
+#include "common/check.h"
 
 static_assert(ROCKSDB_MAJOR == 7 && ROCKSDB_MINOR == 8,
               "SelfFreeingIterator, TreeMemtable::Get and attached entries rely on internals of "
@@ -16,23 +19,43 @@ namespace {
 
 thread_local uint64_t measured_size = 0;  // By ApproximateNumEntries.
 
+constexpr int64_t kUnknownCount = -1;
+
+// Aborts if a whole forward scan, as by a flush, does not find `entry_count` entries. The WAL then
+// still has those that the tree has lost.
 class TreeIterator : public rocksdb::MemTableRep::Iterator {
  public:
-  explicit TreeIterator(const MemtableTree& tree) : cursor_(tree) {}
+  TreeIterator(const MemtableTree& tree, int64_t entry_count)
+      : cursor_(tree), entry_count_(entry_count) {}
 
   bool Valid() const override { return cursor_.is_valid(); }
   const char* key() const override { return cursor_.get_entry(); }
-  void Next() override { cursor_.move_forward(); }
-  void Prev() override { cursor_.move_backward(); }
-  void Seek(const rocksdb::Slice& key, const char*) override { cursor_.seek_at_or_after(key); }
-  void SeekForPrev(const rocksdb::Slice& key, const char*) override {
-    cursor_.seek_at_or_before(key);
+  void Next() override {
+    cursor_.move_forward();
+    if (remaining_count_ != kUnknownCount) {
+      WALSHIFT_CHECK((--remaining_count_ > 0) == cursor_.is_valid());
+    }
   }
-  void SeekToFirst() override { cursor_.seek_to_first(); }
-  void SeekToLast() override { cursor_.seek_to_last(); }
+  void Prev() override { end_scan().move_backward(); }
+  void Seek(const rocksdb::Slice& key, const char*) override { end_scan().seek_at_or_after(key); }
+  void SeekForPrev(const rocksdb::Slice& key, const char*) override {
+    end_scan().seek_at_or_before(key);
+  }
+  void SeekToFirst() override {
+    cursor_.seek_to_first();
+    remaining_count_ = entry_count_;
+  }
+  void SeekToLast() override { end_scan().seek_to_last(); }
 
  private:
+  MemtableTree::Cursor& end_scan() {
+    remaining_count_ = kUnknownCount;
+    return cursor_;
+  }
+
   MemtableTree::Cursor cursor_;
+  const int64_t entry_count_;
+  int64_t remaining_count_ = kUnknownCount;  // Including the current entry.
 };
 
 // RocksDB only calls the destructor of an iterator that it expects in its Arena, a class that the
@@ -58,8 +81,10 @@ class TreeMemtable final : public rocksdb::MemTableRep {
 
   void Insert(rocksdb::KeyHandle handle) override {
     tree_.insert_entry(static_cast<MemtableTree::Entry>(handle));
-    factory_.insert_attached_entries(*this, tree_);
+    entry_count_ += 1 + factory_.insert_attached_entries(*this, tree_);
   }
+
+  void MarkReadOnly() override { final_entry_count_ = static_cast<int64_t>(entry_count_); }
 
   bool Contains(const char* key) const override {
     const MemtableTree::Cursor cursor = seek_entry(key);
@@ -90,7 +115,8 @@ class TreeMemtable final : public rocksdb::MemTableRep {
   size_t ApproximateMemoryUsage() override { return tree_.get_memory_size(); }
 
   Iterator* GetIterator(rocksdb::Arena* arena) override {
-    return arena != nullptr ? new SelfFreeingIterator(tree_) : new TreeIterator(tree_);
+    return arena != nullptr ? new SelfFreeingIterator(tree_, final_entry_count_)
+                            : new TreeIterator(tree_, final_entry_count_);
   }
 
  private:
@@ -103,6 +129,8 @@ class TreeMemtable final : public rocksdb::MemTableRep {
   MemtableFactory& factory_;
   const KeyComparator& comparator_;
   MemtableTree tree_;
+  size_t entry_count_ = 0;
+  std::atomic<int64_t> final_entry_count_ = kUnknownCount;
 };
 
 }  // namespace
@@ -118,11 +146,12 @@ void MemtableFactory::attach_entries(const EntryEncoder* entries, ForkJoinPool* 
   pool_ = pool;
 }
 
-void MemtableFactory::insert_attached_entries(rocksdb::MemTableRep& memtable, MemtableTree& tree) {
+size_t MemtableFactory::insert_attached_entries(rocksdb::MemTableRep& memtable,
+                                                MemtableTree& tree) {
   constexpr size_t kJobEntryCount = 512;
   const EntryEncoder* encoder = std::exchange(attached_entries_, nullptr);
   if (encoder == nullptr || encoder->get_offsets().empty()) {
-    return;
+    return 0;
   }
   char* bytes = nullptr;
   memtable.Allocate(encoder->get_bytes().size(), &bytes);
@@ -132,7 +161,8 @@ void MemtableFactory::insert_attached_entries(rocksdb::MemTableRep& memtable, Me
     entries_.push_back(bytes + offset);
   }
   if (pool_ == nullptr) {
-    return tree.insert_entries(entries_);
+    tree.insert_entries(entries_);
+    return entries_.size();
   }
   std::deque<std::vector<MemtableTree::Entry>> remaining_entries;  // Of each job.
   for (std::span entries(entries_); !entries.empty();) {
@@ -147,6 +177,7 @@ void MemtableFactory::insert_attached_entries(rocksdb::MemTableRep& memtable, Me
   for (const std::vector<MemtableTree::Entry>& entries : remaining_entries) {
     tree.insert_entries(entries);
   }
+  return entries_.size();
 }
 
 uint64_t measure_memtable_range(rocksdb::DB& database, const rocksdb::Range& range) {

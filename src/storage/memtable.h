@@ -28,8 +28,8 @@ class MemtableFactory final : public rocksdb::MemTableRepFactory {
   // shares the work (journal/parallel-replay.md). Null `entries` cancel this.
   void attach_entries(const EntryEncoder* entries, ForkJoinPool* pool);
 
-  // For the memtables.
-  void insert_attached_entries(rocksdb::MemTableRep& memtable, MemtableTree& tree);
+  // For the memtables. Returns the number of entries.
+  size_t insert_attached_entries(rocksdb::MemTableRep& memtable, MemtableTree& tree);
 
  private:
   const EntryEncoder* attached_entries_ = nullptr;

@@ -179,7 +179,9 @@ rocksdb::Options make_common_options(size_t cache_bytes, size_t memtable_bytes) 
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache_bytes)));
   options.write_buffer_size = memtable_bytes;
   options.memtable_factory = std::make_shared<MemtableFactory>();
-  options.flush_verify_memtable_count = false;  // See MemtableFactory::attach_entries.
+  // RocksDB's private counter omits the entries of MemtableFactory::attach_entries, so every flush
+  // would fail. The memtable's iterator checks the count instead.
+  options.flush_verify_memtable_count = false;
   options.max_write_buffer_number = kDelayMemtableCount + 1;
   options.allow_concurrent_memtable_write = false;
   options.compression = rocksdb::kLZ4Compression;
