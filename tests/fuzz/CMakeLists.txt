@@ -10,9 +10,10 @@ if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
   target_compile_options(fuzzer PRIVATE -fsanitize=fuzzer)
   target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)
   add_dependencies(unit_tests fuzzer)
-  foreach(target binary_value client_handshake client_session copy key_range parity_record
-                 peer_handshake peer_message plpgsql record relay_link relay_output
-                 replication_command session_state shard sql_statement sql_text text_value wal_record)
+  foreach(target backup_download backup_request binary_value client_handshake client_session copy
+                 key_range parity_record peer_handshake peer_message plpgsql record relay_link
+                 relay_output replication_command session_state shard sql_statement sql_text
+                 text_value wal_record)
     # LeakSanitizer runs only at exit, because it does not scan suspended coroutines.
     add_test(NAME fuzz_${target} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
       COMMAND fuzzer ${CMAKE_CURRENT_BINARY_DIR}/corpus/${target} -max_len=4096 -timeout=120

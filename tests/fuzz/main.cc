@@ -14,6 +14,7 @@ namespace {
 const Target& get_selected_target() {
   static const Target target = [] {
     Targets targets;
+    add_backup_targets(targets);
     add_connection_targets(targets);
     add_record_targets(targets);
     add_text_targets(targets);

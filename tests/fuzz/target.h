@@ -17,6 +17,7 @@ struct Target {
 
 using Targets = std::map<std::string, Target>;
 
+void add_backup_targets(Targets& targets);
 void add_connection_targets(Targets& targets);
 void add_record_targets(Targets& targets);
 void add_text_targets(Targets& targets);
