@@ -43,6 +43,8 @@ CASES = {"ordered": Case(), "random": Case(is_ordered=False), "indexed": Case(ha
          "small-random": Case(False, False, 8, 10_000),
          "small-indexed": Case(True, True, 8, 10_000)}
 POSTGRES_SETTINGS = {"shared_buffers": "4GB", "max_wal_size": "16GB", "max_connections": 300}
+CREATE_TABLE = """CREATE TABLE loaded (id bigint PRIMARY KEY, customer_id integer NOT NULL,
+                                       amount numeric(10, 2), created_at timestamptz, label text)"""
 PARCEL_COUNT = 100_000
 CUSTOMER_COUNT = 1_000_003
 MESSAGE_SIZE = 1 << 18
@@ -119,9 +121,7 @@ def measure_case(cluster: BaseCluster, name: str, options: argparse.Namespace,
                  output_directory: Path) -> None:
     case = CASES[name]
     primary = cluster.get_primary()
-    primary.execute("CREATE TABLE loaded (id bigint PRIMARY KEY, customer_id integer NOT NULL,"
-                    " amount numeric(10, 2), created_at timestamptz, label text)"
-                    + case.has_index * "; CREATE INDEX ON loaded (customer_id)")
+    primary.execute(CREATE_TABLE + case.has_index * "; CREATE INDEX ON loaded (customer_id)")
     ids = np.arange(options.rows)
     lines = make_lines(ids if case.is_ordered else np.random.default_rng(1).permutation(ids))
     with report_order_latency(primary, output_directory, PARCEL_COUNT, options.rate):
