@@ -16,15 +16,30 @@ std::string make_token_prefix(const catalog::Index& index, int64_t token) {
 
 }  // namespace
 
+bool has_tokens(const catalog::Table& table, const catalog::Index& index, size_t position) {
+  const Oid type = table.get_key_type(index, position).oid;
+  if (index.method == catalog::IndexMethod::kGinTrigrams) {
+    return type == types::kText || type == types::kVarchar;
+  }
+  return (index.is_inverted() && type == types::kJsonb) ||
+         (index.method == catalog::IndexMethod::kGin && types::has_element_tokens(type));
+}
+
 std::vector<int64_t> list_row_tokens(const catalog::Table& table, const catalog::Index& index,
                                      const RowValues& values, IndexEvaluator* evaluator) {
   const std::optional<RowValues> key = evaluator->evaluate_key(table, index, values);
-  if (!key || key->front().is_null()) {
-    return {};
+  std::vector<int64_t> tokens;
+  for (size_t position = 0; key && position < key->size(); ++position) {
+    if ((*key)[position].is_null() || !has_tokens(table, index, position)) {
+      continue;
+    }
+    std::vector<int64_t> key_tokens =
+        types::list_tokens((*key)[position], table.get_key_type(index, position).oid,
+                           index.method == catalog::IndexMethod::kGin);
+    key_tokens.insert(key_tokens.begin(), types::kUniversalToken);
+    const std::vector<int64_t> earlier_tokens = std::exchange(tokens, {});
+    std::ranges::set_union(earlier_tokens, key_tokens, std::back_inserter(tokens));
   }
-  std::vector<int64_t> tokens = types::list_tokens(key->front(), table.get_key_type(index, 0).oid,
-                                                   index.method == catalog::IndexMethod::kGin);
-  tokens.insert(tokens.begin(), types::kUniversalToken);
   return tokens;
 }
 

@@ -8,6 +8,10 @@
 // that of an index on an integer. See journal/inverted-indexes.md.
 namespace walshift::transaction {
 
+// True if key `position` of an inverted index has the index's operator class. The tokens of all
+// such keys form one set. The other keys, which btree_gin permits, are not stored.
+bool has_tokens(const catalog::Table& table, const catalog::Index& index, size_t position);
+
 struct Snapshot;
 class Database;
 

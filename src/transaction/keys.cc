@@ -23,6 +23,9 @@ struct KeyColumn {
 // The primary key's columns follow those of `index`.
 KeyColumn get_key_column(const catalog::Table& table, const catalog::Index& index,
                          size_t position) {
+  if (index.is_inverted()) [[unlikely]] {
+    return {types::kInt8};  // A token.
+  }
   const bool is_suffix = position >= index.columns.size();
   const catalog::Index& owner = is_suffix ? *table.primary_key : index;
   position -= is_suffix ? index.columns.size() : 0;
@@ -166,7 +169,8 @@ std::string get_indexed_row_key(const catalog::Table& table, const catalog::Inde
   std::string_view suffix = entry_value;
   if (suffix.empty()) {
     suffix = remove_storage_prefix(entry_key);
-    for (size_t i = 0; i < index.columns.size(); ++i) {
+    const size_t value_count = index.is_inverted() ? 1 : index.columns.size();
+    for (size_t i = 0; i < value_count; ++i) {
       suffix.remove_prefix(types::get_key_value_size(suffix, index.get_order(i)));
     }
   }

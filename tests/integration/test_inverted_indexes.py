@@ -115,3 +115,38 @@ def test_trigram_index_finds_what_a_scan_finds(connection):
             match_count += row[0] > 0
     assert match_count > 100
     assert capture_sql_state(connection, "DROP EXTENSION pg_trgm") == "2BP01"
+
+
+@pytest.mark.parametrize("mode", ["", "CONCURRENTLY"])
+def test_index_of_several_keys_finds_what_a_scan_finds(node, mode):
+    def insert_rows(first, last):
+        node.execute(f"""
+            INSERT INTO notes SELECT i, md5((i % 3)::text)::uuid, i % 7,
+                CASE WHEN i % 2 = 0 THEN md5(i::text) END,
+                CASE WHEN i % 3 = 0 THEN md5((-i)::text) END,
+                CASE WHEN i % 5 > 0 THEN jsonb_build_object('n', i % 500) END,
+                CASE WHEN i % 4 > 0 THEN ARRAY[i % 501] END
+            FROM generate_series({first}, {last}) i""")
+
+    node.execute("""
+        CREATE EXTENSION btree_gin; CREATE EXTENSION pg_trgm;
+        CREATE TABLE notes (id int PRIMARY KEY, tenant uuid, code char(4), title text, body text,
+                            details jsonb, tags int[])""")
+    insert_rows(1, 30000)
+    node.execute(f"CREATE INDEX {mode} ON notes USING gin"
+                 " (tenant, title gin_trgm_ops, lower(body) gin_trgm_ops)")
+    node.execute(f"CREATE INDEX {mode} ON notes USING gin (code, details, tags)")
+    insert_rows(30001, 31000)
+    node.execute("""
+        UPDATE notes SET title = body, body = title, tags = NULL WHERE id % 11 = 0;
+        UPDATE notes SET id = -id, tenant = NULL, details = NULL WHERE id % 13 = 0;
+        DELETE FROM notes WHERE id % 17 = 0""")
+    for condition in ["title LIKE '%abc%'", "lower(body) ILIKE '%ABC%'", "title LIKE '%ab%'",
+                      "title LIKE '%abc%' AND tenant = md5('1')::uuid", "details @> '{\"n\": 7}'",
+                      "tags @> '{7}' AND code = '1'", "tags @> '{}'", "details ? 'n'"]:
+        query = "SELECT id, tenant, code FROM notes WHERE {} ORDER BY id + 0"
+        assert "Index Cond" in str(node.execute("EXPLAIN " + query.format(condition)))
+        expected = node.execute(query.format(f"({condition})::int = 1"))
+        assert expected and node.execute(query.format(condition)) == expected, condition
+    for keys in "tenant", "title, body gin_trgm_ops", "details, title gin_trgm_ops":
+        assert capture_sql_state(node, f"CREATE INDEX ON notes USING gin ({keys})") == "0A000"

@@ -197,6 +197,9 @@ class Deparser {
                   "aggregate and window functions are not allowed in a stored expression");
     }
     std::vector<std::string> arguments = format_elements(node["args"]);
+    if (const Oid type = find_called_enum(node, environment_)) {
+      return fmt::format("({})::{}", arguments[0], environment_.catalog.format_exact_type(type));
+    }
     if (node["func_variadic"]) {
       arguments.back() = "VARIADIC " + arguments.back();
     }

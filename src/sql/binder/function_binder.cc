@@ -85,6 +85,16 @@ Expression resolve_call(const Node& node, std::vector<Expression> arguments, Sco
     coerce_expression(arguments[0], type->oid, scope, types::CastContext::kExplicit);
     return std::move(arguments[0]);
   }
+  if (const Oid type = find_called_enum(node, scope.state.environment);
+      type != kInvalidOid && user_overloads.functions.empty() &&
+      types::can_cast(arguments[0].type.oid, type, types::CastContext::kExplicit)) {
+    // The stored text would be resolved with its reader's search path.
+    if (scope.state.view_sources != nullptr) {
+      throw_unsupported("a cast in the form of a call to an enum in a view");
+    }
+    coerce_expression(arguments[0], type, scope, types::CastContext::kExplicit);
+    return std::move(arguments[0]);
+  }
   const ResolvedFunction resolved = scope.state.environment.functions.resolve_function(
       name, list_types(arguments), names, node["func_variadic"].get_boolean(), user_overloads);
   return resolved.function->routine != nullptr

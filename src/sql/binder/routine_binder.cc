@@ -207,6 +207,20 @@ Expression make_routine_call(const Node& call, ResolvedFunction resolved,
   return result;
 }
 
+Oid find_called_enum(const Node& call, const BindEnvironment& environment) {
+  if (environment.catalog.get_enums().empty() || call["funcname"].size() != 1 ||
+      call["args"].size() != 1 || call["args"].at(0).has_type("NamedArgExpr")) {
+    return kInvalidOid;
+  }
+  const std::string& name = call["funcname"].at(0).get_string();
+  const Oid oid = environment.catalog.resolve_user_type("", name, environment.search_path);
+  return environment.catalog.find_enum(oid) != nullptr &&
+                 !has_built_in_function(name, environment) &&
+                 find_stored_function_schema(name, environment) == nullptr
+             ? oid
+             : kInvalidOid;
+}
+
 const catalog::Schema* find_called_schema(const Node& call, const catalog::Table* table,
                                           const BindEnvironment& environment) {
   const std::string& name = call["funcname"].at(0).get_string();

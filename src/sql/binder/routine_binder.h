@@ -29,4 +29,8 @@ std::vector<OutputColumn> expand_record_function(Expression& call, const Node& d
 // Returns the name of the only output parameter of the function in `call`, or an empty string.
 std::string find_output_parameter_name(const Expression& call);
 
+// Returns the enum to which `call` casts its only argument, because it has the name of that type
+// and of no function. Otherwise returns kInvalidOid.
+Oid find_called_enum(const Node& call, const BindEnvironment& environment);
+
 }  // namespace walshift::sql

@@ -1,18 +1,24 @@
 #include "sql/ddl/column_options.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/numbers.h>
 
 #include "sql/parser/options.h"
+#include "sql/parser/unread_fields.h"
 #include "types/format.h"
 
 namespace walshift::sql::ddl {
 
 bool is_column_option_command(const Node& command) {
   const std::string& type = command["subtype"].get_string();
-  return type == "AT_SetOptions" || type == "AT_ResetOptions";
+  return type == "AT_SetOptions" || type == "AT_ResetOptions" || type == "AT_SetStatistics";
 }
 
 void apply_column_options(const Node& command, catalog::Column& column, Context& context) {
+  // Like n_distinct, it only tunes PostgreSQL's estimates, and has no effect.
+  if (command["subtype"].get_string() == "AT_SetStatistics") {
+    return mark_fields_read(command);
+  }
   const bool is_reset = command["subtype"].get_string() == "AT_ResetOptions";
   for (const Node& option : command["def"]) {
     if (const Node& name_space = option["defnamespace"]) {
@@ -21,14 +27,21 @@ void apply_column_options(const Node& command, catalog::Column& column, Context&
     }
   }
   for (const auto& [name, argument] : read_options(command["def"])) {
-    if (name == "n_distinct" || name == "n_distinct_inherited") {
-      throw_unsupported("the column option " + name);
-    }
-    if (name != "reservable") {
+    const bool is_estimate = name == "n_distinct" || name == "n_distinct_inherited";
+    if (!is_estimate && name != "reservable") {
       throw Error(sql_state::kInvalidParameterValue, "unrecognized parameter \"{}\"", name);
     }
     if (is_reset && *argument) {
       throw Error(sql_state::kSyntaxError, "RESET must not include values for parameters");
+    }
+    if (is_estimate) {
+      if (double count = 0;
+          !is_reset && (!*argument || !absl::SimpleAtod(read_string_option(*argument), &count) ||
+                        !(count >= -1))) {
+        throw Error(sql_state::kInvalidParameterValue,
+                    "option \"{}\" needs a number of at least -1", name);
+      }
+      continue;
     }
     const std::optional<bool> value =
         *argument ? types::parse_bool(read_string_option(*argument)) : !is_reset;

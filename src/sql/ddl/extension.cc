@@ -5,6 +5,7 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/parser/options.h"
 #include "sql/parser/parser.h"
+#include "transaction/inverted_index.h"
 
 namespace walshift::sql::ddl {
 namespace {
@@ -37,6 +38,13 @@ ExtensionNames list_used_extensions(catalog::Table table) {
   if (std::ranges::count(table.indexes, catalog::IndexMethod::kGinTrigrams,
                          &catalog::Index::method) > 0) {
     names.insert("pg_trgm");
+  }
+  for (const catalog::Index& index : table.indexes) {
+    for (size_t position = 0; index.is_inverted() && position < index.columns.size(); ++position) {
+      if (!transaction::has_tokens(table, index, position)) {
+        names.insert("btree_gin");
+      }
+    }
   }
   if (table.is_view()) {
     add_used_extensions(*parse_sql(table.view_query).front().root, names);

@@ -120,10 +120,6 @@ void check_transfer(const catalog::Role& owner, Oid creator_oid, Oid container_o
   }
 }
 
-void check_grant_clauses(const Node& statement) {
-  reject_fields(statement, {{"grant_option", "GRANT OPTION"}, {"grantor", "GRANTED BY"}});
-}
-
 std::vector<Oid> open_grantees(const Node& statement, Context& context) {
   std::vector<Oid> grantee_oids;
   for (const Node& grantee : statement["grantees"]) {
@@ -131,6 +127,16 @@ std::vector<Oid> open_grantees(const Node& statement, Context& context) {
     grantee_oids.push_back(is_public ? kPublicRoleOid : open_role(grantee, context).oid);
   }
   return grantee_oids;
+}
+
+void check_grant_clauses(const Node& statement, Context& context) {
+  reject_fields(statement, {{"grantor", "GRANTED BY"}});
+  // The initial role is always a superuser, so the option gives it nothing.
+  if (statement["grant_option"].get_boolean() &&
+      (!statement["is_grant"].get_boolean() ||
+       open_grantees(statement, context) != std::vector{kInitialRoleOid})) {
+    throw_unsupported("GRANT OPTION");
+  }
 }
 
 // The grants of a new object if its owner has no default grants, in the order of the grantees.
@@ -224,7 +230,7 @@ void assign_owner(Oid object_oid, Oid owner_oid, Context& context) {
 }
 
 std::string execute_grant(const Node& statement, Context& context) {
-  check_grant_clauses(statement);
+  check_grant_clauses(statement, context);
   const bool is_grant = statement["is_grant"].get_boolean();
   const std::vector<Oid> object_oids = resolve_grant_targets(statement, context);
   const std::vector<Oid> grantee_oids = open_grantees(statement, context);
@@ -256,7 +262,7 @@ std::string execute_alter_default_privileges(const Node& statement, Context& con
         .default_public_privileges = privilege::kExecute}},
       {"SCHEMA", {.kind = "schema", .grantable_privileges = privilege::kAllOnSchema}}};
   const Node& action = statement["action"];
-  check_grant_clauses(action);
+  check_grant_clauses(action, context);
   const std::string keyword = describe_enumerator(action["objtype"].get_string());
   if (!kPrototypes.contains(keyword)) {
     throw_unsupported("a privilege ON " + keyword);

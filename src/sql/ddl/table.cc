@@ -106,9 +106,9 @@ bool reaches_partitions(const Node& command, bool is_only) {
 
 // Returns PostgreSQL's lock mode, also for the commands that are refused.
 LockMode get_command_lock_mode(const Node& command) {
-  constexpr std::string_view kOnlineTypes[] = {"AT_ClusterOn",       "AT_DropCluster",
+  constexpr std::string_view kOnlineTypes[] = {"AT_ClusterOn", "AT_DropCluster",
                                                "AT_ResetRelOptions", "AT_SetRelOptions",
-                                               "AT_SetStatistics",   "AT_ValidateConstraint"};
+                                               "AT_ValidateConstraint"};
   const std::string& type = command["subtype"].get_string();
   if (absl::c_linear_search(kOnlineTypes, type) || is_partition_command(command) ||
       is_column_option_command(command)) {

@@ -9,7 +9,6 @@
 #include "sql/executor/standalone_evaluator.h"
 #include "sql/parser/parser.h"
 #include "transaction/bulk/table_loader.h"
-#include "types/index_tokens.h"
 #include "types/row_codec.h"
 
 namespace walshift::sql::ddl {
@@ -93,24 +92,14 @@ void TableEditor::check_index_types() const {
   for (const catalog::Index* index : table_.list_indexes()) {
     const catalog::Index* old_index =
         original_ == nullptr ? nullptr : original_->find_index(index->oid);
+    if (index->is_inverted()) {
+      check_gin_types(*index);
+    }
     for (size_t position = 0; position < index->columns.size(); ++position) {
       const Oid type = table_.get_key_type(*index, position).oid;
       if (index->is_unique &&
           (old_index == nullptr || original_->get_key_type(*old_index, position).oid != type)) {
         reject_oidvector(type, "a primary or unique key");
-      }
-      if (index->method == catalog::IndexMethod::kGinTrigrams) {
-        if (type != types::kText && type != types::kVarchar) {
-          throw Error(sql_state::kDatatypeMismatch,
-                      "operator class \"gin_trgm_ops\" does not accept data type {}",
-                      types::format_type(type));
-        }
-      } else if (index->is_inverted() && type != types::kJsonb &&
-                 (index->method == catalog::IndexMethod::kGinPaths ||
-                  !types::has_element_tokens(type))) {
-        throw Error(sql_state::kUndefinedObject,
-                    "data type {} has no default operator class for access method \"gin\"",
-                    types::format_type(type));
       }
       if (type == types::kJson || type == types::kXid) {
         throw Error(sql_state::kUndefinedObject,

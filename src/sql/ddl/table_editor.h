@@ -159,6 +159,7 @@ class TableEditor {
 
   std::function<void(const types::Row&)> make_row_validator();
   void check_index_types() const;
+  void check_gin_types(const catalog::Index& index) const;
   void store_table();
   void record_missing_values();
   void rewrite_rows();

@@ -7,7 +7,9 @@
 #include "sql/ddl/table_editor.h"
 #include "sql/ddl/time_literals.h"
 #include "sql/ddl/vector_types.h"
+#include "sql/functions/extensions.h"
 #include "sql/parser/parser.h"
+#include "transaction/inverted_index.h"
 
 namespace walshift::sql::ddl {
 namespace {
@@ -42,12 +44,53 @@ catalog::IndexMethod read_gin_operator_class(const Node& element, types::Type ty
   return catalog::IndexMethod::kGin;
 }
 
+Error make_gin_type_error(const catalog::Index& index, Oid type) {
+  if (index.method == catalog::IndexMethod::kGinTrigrams) {
+    return {sql_state::kDatatypeMismatch,
+            "operator class \"gin_trgm_ops\" does not accept data type {}",
+            types::format_type(type)};
+  }
+  return {sql_state::kUndefinedObject,
+          "data type {} has no default operator class for access method \"gin\"",
+          types::format_type(type)};
+}
+
+// The keys without tokens are scalars that name no operator class.
+void read_gin_operator_classes(std::span<const Node* const> elements, const catalog::Table& table,
+                               catalog::Index& index) {
+  std::set<catalog::IndexMethod> methods;
+  std::vector<size_t> scalar_positions;
+  for (size_t position = 0; position < elements.size(); ++position) {
+    const types::Type type = table.get_key_type(index, position);
+    if (!(*elements[position])["opclass"] && type.oid != types::kJsonb &&
+        !types::is_array_type(type.oid)) {
+      scalar_positions.push_back(position);
+      continue;
+    }
+    index.method = read_gin_operator_class(*elements[position], type);
+    methods.insert(index.method);
+    if (!transaction::has_tokens(table, index, position)) {
+      throw make_gin_type_error(index, type.oid);
+    }
+  }
+  if (methods.size() > 1 || std::ranges::any_of(scalar_positions, [&](size_t position) {
+        return transaction::has_tokens(table, index, position);
+      })) {
+    throw_unsupported("this combination of operator classes in one GIN index");
+  }
+}
+
 void check_method_features(const catalog::Index& index) {
-  const types::KeyOrder order = index.get_order(0);
+  const auto has_order = [](const catalog::IndexElement& element) {
+    return element.order.is_descending || element.order.are_nulls_first;
+  };
   if (index.method != catalog::IndexMethod::kBtree &&
-      (index.is_unique_key() || index.columns.size() > 1 || !index.included_columns.empty() ||
-       order.is_descending || order.are_nulls_first)) {
-    throw_unsupported("a hash or GIN index with UNIQUE, INCLUDE, a sort order or several columns");
+      (index.is_unique_key() || !index.included_columns.empty() ||
+       std::ranges::any_of(index.elements, has_order))) {
+    throw_unsupported("a hash or GIN index with UNIQUE, INCLUDE or a sort order");
+  }
+  if (index.method == catalog::IndexMethod::kHash && index.columns.size() > 1) {
+    throw_unsupported("a hash index with several columns");
   }
 }
 
@@ -113,11 +156,30 @@ void TableEditor::read_index_keys(catalog::Index& index, std::span<const Node* c
   for (size_t position = 0; const Node* element : elements) {
     const types::Type type = table_.get_key_type(index, position++);
     resolve_collation((*element)["collation"], type.oid, context_.make_bind_environment());
-    if (index.is_inverted()) {
-      index.method = read_gin_operator_class(*element, type);
-    } else {
+    if (!index.is_inverted()) {
       check_operator_class(*element, type);
     }
+  }
+  if (index.is_inverted()) {
+    read_gin_operator_classes(elements, table_, index);
+  }
+}
+
+void TableEditor::check_gin_types(const catalog::Index& index) const {
+  const bool permits_scalars =
+      find_installed_extension(context_.get_catalog(), "btree_gin").extension != nullptr;
+  bool has_any_tokens = false;
+  for (size_t position = 0; position < index.columns.size(); ++position) {
+    const Oid type = table_.get_key_type(index, position).oid;
+    if (transaction::has_tokens(table_, index, position)) {
+      has_any_tokens = true;
+    } else if (!permits_scalars || type == types::kJsonb || types::is_array_type(type)) {
+      // With several keys, this one is a scalar that named no operator class.
+      throw make_gin_type_error(index.columns.size() == 1 ? index : catalog::Index(), type);
+    }
+  }
+  if (!has_any_tokens) {
+    throw_unsupported("a GIN index on scalars alone");
   }
 }
 

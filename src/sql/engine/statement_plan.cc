@@ -16,7 +16,7 @@
 #include "sql/executor/enclosing_write.h"
 #include "sql/executor/modify.h"
 #include "sql/executor/stored_cursor.h"
-#include "sql/nested/enum_labels.h"
+#include "sql/functions/enum_labels.h"
 #include "sql/planner/effect_check.h"
 #include "sql/planner/reservation_planner.h"
 #include "sql/planner/rewriter.h"

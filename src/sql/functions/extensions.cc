@@ -20,6 +20,8 @@ InstalledExtension find_installed_by(const catalog::Catalog& catalog, const auto
 
 std::span<const AvailableExtension> list_available_extensions() {
   static const AvailableExtension kExtensions[] = {
+      // It only permits scalar keys beside the others of a GIN index.
+      {"btree_gin", "1.3", "support for indexing common datatypes in GIN"},
       // Its views and functions are built in, and work without it.
       {"pg_stat_statements", "1.12",
        "track planning and execution statistics of all SQL statements executed"},

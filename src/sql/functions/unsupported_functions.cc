@@ -39,7 +39,7 @@ constexpr std::string_view kUnsupportedFunctionNames =
     "pg_database_collation_actual_version pg_describe_object pg_event_trigger_ddl_commands "
     "pg_event_trigger_dropped_objects pg_event_trigger_table_rewrite_oid "
     "pg_event_trigger_table_rewrite_reason pg_filenode_relation pg_get_acl "
-    "pg_get_catalog_foreign_keys pg_get_keywords pg_get_loaded_modules "
+    "pg_get_catalog_foreign_keys pg_get_loaded_modules "
     "pg_get_multixact_members pg_get_object_address "
     "pg_get_ruledef pg_get_statisticsobjdef pg_get_wal_replay_pause_state "
     "pg_get_wal_resource_managers pg_get_wal_summarizer_state pg_identify_object "

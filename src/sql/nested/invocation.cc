@@ -12,7 +12,7 @@
 #include "sql/engine/statement_plan.h"
 #include "sql/executor/evaluator.h"
 #include "sql/executor/subquery.h"
-#include "sql/nested/enum_labels.h"
+#include "sql/functions/enum_labels.h"
 #include "sql/parser/statement_name.h"
 #include "transaction/transaction.h"
 #include "types/record.h"

@@ -3,6 +3,7 @@
 #include <absl/algorithm/container.h>
 
 #include "sql/functions/function.h"
+#include "transaction/inverted_index.h"
 #include "types/key_decoder.h"
 
 namespace walshift::sql {
@@ -120,8 +121,11 @@ std::optional<KeyCondition> IndexMatcher::match_containment(const Expression& co
     if (method == index_.method && symbol == name) {
       const Expression& operand = condition.arguments[name == "<@" ? 1 : 0];
       const Expression& value = condition.arguments[name == "<@" ? 0 : 1];
-      if (is_key(operand, keys_[0]) && !Usage(value).reads_any(variables)) {
-        return KeyCondition{test, &operand, &value};
+      for (size_t position = 0; position < index_.columns.size(); ++position) {
+        if (transaction::has_tokens(*item_.table, index_, position) &&
+            is_key(operand, keys_[position]) && !Usage(value).reads_any(variables)) {
+          return KeyCondition{test, &operand, &value};
+        }
       }
     }
   }

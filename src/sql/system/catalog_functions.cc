@@ -7,7 +7,9 @@
 #include "sql/functions/registry.h"
 #include "sql/system/column_index.h"
 #include "sql/system/relation_builder.h"
+#include "transaction/inverted_index.h"
 #include "types/identifier.h"
+#include "types/keywords.h"
 
 namespace walshift::sql::system {
 namespace {
@@ -250,6 +252,37 @@ Value find_object_by_name(const FunctionCall& call) {
   }
 }
 
+RowGenerator generate_keywords(const FunctionCall& /*call*/) {
+  static const std::map<KeywordCategory, std::string_view> kDescriptions = {
+      {KeywordCategory::kUnreserved, "unreserved"},
+      {KeywordCategory::kColumnName, "unreserved (cannot be function or type name)"},
+      {KeywordCategory::kTypeOrFunctionName, "reserved (can be function or type name)"},
+      {KeywordCategory::kReserved, "reserved"}};
+  std::vector<Row> rows;
+  for (const auto& [word, keyword] : get_keywords()) {
+    rows.push_back({Value::from_text(word),
+                    parse_text(std::string(1, static_cast<char>(keyword.category)), kChar),
+                    Value::from_bool(keyword.is_bare_label),
+                    Value::from_text(kDescriptions.at(keyword.category)),
+                    Value::from_text(keyword.is_bare_label ? "can be bare label" : "requires AS")});
+  }
+  return make_row_generator(std::move(rows));
+}
+
+Value format_vector_types(const FunctionCall& call) {
+  const catalog::Catalog& catalog = get_session_catalog(call.session);
+  std::vector<std::string> names;
+  for (const Value& element : call[0].get_array().elements) {
+    const auto oid = static_cast<Oid>(element.is_null() ? 0 : element.get_integer());
+    const bool exists = is_user_type(oid) ? catalog.find_type_schema(oid) != kInvalidOid
+                                          : find_type(oid) != nullptr;
+    names.push_back(exists               ? catalog.format_type(oid, call.session.get_search_path())
+                    : oid == kInvalidOid ? "-"
+                                         : "???");
+  }
+  return Value::from_text(absl::StrJoin(names, ", "));
+}
+
 RowGenerator generate_options(const FunctionCall& call) {
   std::vector<Row> rows;
   for (const Value& option : call[0].get_array().elements) {
@@ -282,7 +315,9 @@ std::string format_index_definition(const catalog::Table& table, const catalog::
   std::vector<std::string> keys;
   for (size_t position = 0; position < index.columns.size(); ++position) {
     keys.push_back(format_index_key(table, index, position, options) +
-                   format_operator_class(index, options.environment) +
+                   (transaction::has_tokens(table, index, position)
+                        ? format_operator_class(index, options.environment)
+                        : "") +
                    deparse_order(index.get_order(position)));
   }
   return fmt::format(
@@ -335,6 +370,14 @@ void add_catalog_functions(FunctionRegistry& registry) {
   add_stable("pg_encoding_to_char", {kInt4}, kName, [](const FunctionCall& call) {
     return Value::from_text(call[0].get_integer() == kUtf8EncodingId ? "UTF8" : "");
   });
+  add_stable("oidvectortypes", {kOidVector}, kText, format_vector_types);
+  registry.add_function({.name = "pg_get_keywords",
+                         .output_columns = {{"word", kText},
+                                            {"catcode", kChar},
+                                            {"barelabel", kBool},
+                                            {"catdesc", kText},
+                                            {"baredesc", kText}},
+                         .generate = generate_keywords});
   registry.add_function({.name = "pg_options_to_table",
                          .parameters = {kTextArray},
                          .output_columns = {{"option_name", kText}, {"option_value", kText}},

@@ -1,4 +1,4 @@
-#include "sql/nested/enum_labels.h"
+#include "sql/functions/enum_labels.h"
 
 #include "catalog/enum_values.h"
 #include "transaction/transaction.h"
