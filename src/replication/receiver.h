@@ -47,6 +47,7 @@ class Receiver {
   NodeId primary_id_ = kNoNode;
   std::shared_ptr<runtime::Task> stream_task_;
   StreamProgress progress_;
+  std::string last_request_;  // For receive_wal_stream.
   bool is_reseed_requested_ = false;
   bool is_reseeding_ = false;
   bool is_discarding_store_ = false;

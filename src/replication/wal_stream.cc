@@ -37,17 +37,25 @@ struct StreamRequest {
   wal::LogPosition start;
   uint64_t nonce = 0;                            // TermHistory::get_nonce_at(start.lsn).
   std::optional<uint64_t> last_record_checksum;  // Absent if the log no longer has the record.
+  Lsn last_record_start_lsn = kInvalidLsn;       // Saves the sender a scan. Release 0.3.0 omits it.
 };
 
-std::string encode_request(const wal::Wal& wal, wal::LogPosition start) {
+// The search for the last record can take longer than the sender waits, so a retry uses the result
+// in `previous_request`.
+std::string encode_request(const wal::Wal& wal, wal::LogPosition start,
+                           const std::string& previous_request) {
   std::string request;
   ByteWriter writer(request);
   writer.write_fixed(start.term);
   writer.write_fixed(start.lsn);
   writer.write_fixed(wal.get_term_history().get_nonce_at(start.lsn));
+  if (previous_request.size() > request.size() && previous_request.starts_with(request)) {
+    return previous_request;
+  }
   runtime::run_blocking([&] {
     wal.visit_record_before(start.lsn, [&](const wal::Record& record) {
       writer.write_fixed(compute_record_checksum(record));
+      writer.write_fixed(record.start_lsn);
     });
   });
   return request;
@@ -60,6 +68,9 @@ StreamRequest decode_request(std::string_view bytes) {
   if (!reader.is_at_end()) {
     request.last_record_checksum = reader.read_fixed<uint64_t>();
   }
+  if (!reader.is_at_end()) {
+    request.last_record_start_lsn = reader.read_fixed<Lsn>();
+  }
   return request;
 }
 
@@ -68,12 +79,13 @@ bool matches_last_record(const wal::Wal& wal, const StreamRequest& request) {
     return false;
   }
   bool is_matching = true;
+  const auto compare_record = [&](const wal::Record& record) {
+    is_matching = record.end_lsn == request.start.lsn &&
+                  (!request.last_record_checksum ||
+                   request.last_record_checksum == compute_record_checksum(record));
+  };
   runtime::run_blocking([&] {
-    wal.visit_record_before(request.start.lsn, [&](const wal::Record& record) {
-      is_matching = record.end_lsn == request.start.lsn &&
-                    (!request.last_record_checksum ||
-                     request.last_record_checksum == compute_record_checksum(record));
-    });
+    wal.visit_record_before(request.start.lsn, compare_record, request.last_record_start_lsn);
   });
   return is_matching;
 }
@@ -224,12 +236,14 @@ void send_wal_stream(Channel& channel, const wal::Wal& wal, const Watermark& com
 }
 
 bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout, StreamProgress& progress,
+                        Duration idle_timeout, StreamProgress& progress, std::string& last_request,
                         const std::function<void(Lsn, size_t)>& wait_for_credit,
                         const std::function<bool(size_t)>& should_stop) {
   const absl::Cleanup reset_progress = [&progress] { progress = {}; };
   wal::LogPosition position = wal.get_insert_position();
-  channel.write_frame(encode_request(wal, position), {}, idle_timeout);
+  const std::string request = encode_request(wal, position, last_request);
+  last_request = request;
+  channel.write_frame(request, {}, idle_timeout);
   while (true) {
     ByteReader frame(channel.read_frame(idle_timeout), sql_state::kProtocolViolation);
     runtime::check_interrupts();

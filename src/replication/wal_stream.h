@@ -22,8 +22,9 @@ void send_wal_stream(Channel& channel, const wal::Wal& wal,
 // Returns true once `should_stop`, which gets the size of each batch, does. Returns false if the
 // sender lacks the WAL that follows the local log. Throws when the channel fails or a batch is
 // refused. `wait_for_credit` gets the start and size of each batch with records before its append.
+// The caller keeps `last_request`, which is empty at first, from one call to the next.
 bool receive_wal_stream(Channel& channel, wal::Wal& wal, consensus::Consensus& consensus,
-                        Duration idle_timeout, StreamProgress& progress,
+                        Duration idle_timeout, StreamProgress& progress, std::string& last_request,
                         const std::function<void(Lsn, size_t)>& wait_for_credit,
                         const std::function<bool(size_t)>& should_stop);
 

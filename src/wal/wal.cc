@@ -62,6 +62,18 @@ LogExtent prepare_log(const WalOptions& options) {
   return extent;
 }
 
+// Returns an empty batch unless a readable record starts at `start_lsn` and ends by `end_lsn`.
+Batch try_read_record(const SegmentStore& segments, Lsn start_lsn, Lsn end_lsn) {
+  if (start_lsn == kInvalidLsn || start_lsn >= end_lsn) {
+    return {};
+  }
+  try {
+    return segments.read_records(start_lsn, 0, end_lsn - start_lsn);
+  } catch (const Error&) {
+    return {};
+  }
+}
+
 }  // namespace
 
 void Wal::initialize(const Path& directory, Lsn start_lsn, TermHistory history) {
@@ -435,7 +447,8 @@ bool Wal::is_inside_record(Lsn lsn) const {
   return is_inside;
 }
 
-void Wal::visit_record_before(Lsn lsn, const std::function<void(const Record&)>& visit) const {
+void Wal::visit_record_before(Lsn lsn, const std::function<void(const Record&)>& visit,
+                              Lsn expected_start_lsn) const {
   UniqueLock lock(mutex_);
   const std::optional<Batch> block = tail_->find_block(lsn - 1);
   lock.unlock();
@@ -449,6 +462,12 @@ void Wal::visit_record_before(Lsn lsn, const std::function<void(const Record&)>&
       filter_record(*record);
     }
     return;
+  }
+  if (const Batch batch = try_read_record(*segments_, expected_start_lsn, lsn);
+      const auto record = batch.iterate_records().read_record()) {
+    if (record->end_lsn == lsn) {
+      return visit(*record);
+    }
   }
   try {
     segments_->scan_segment(lsn - 1, filter_record);

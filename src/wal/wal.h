@@ -180,8 +180,10 @@ class Wal {
   bool is_inside_record(Lsn lsn) const;
 
   // Calls `visit` with the record that has the byte before `lsn`, if that record is retained and
-  // readable. May block on the disk.
-  void visit_record_before(Lsn lsn, const std::function<void(const Record&)>& visit) const;
+  // readable. May block on the disk, and scans a segment unless the record is exactly the bytes
+  // from `expected_start_lsn` to `lsn`.
+  void visit_record_before(Lsn lsn, const std::function<void(const Record&)>& visit,
+                           Lsn expected_start_lsn = kInvalidLsn) const;
 
   RetentionRegistry& get_retention() { return retention_; }
 

@@ -37,6 +37,7 @@ struct ProcessFaults {
   std::array<char, 64> path_substring;  // Only files whose path, followed by "$", contains it fail.
   std::atomic<int64_t> monotonic_offset_seconds;
   std::atomic<int64_t> physical_page_count;  // 0 for that of the machine.
+  std::atomic<int64_t> wal_read_delay_ms;    // For each MiB that pread asks of a WAL segment.
 };
 
 template <typename Function>
@@ -151,6 +152,13 @@ ssize_t preadv2(int descriptor, const iovec* vectors, int count, off_t offset, i
     return -1;
   }
   return original(descriptor, vectors, count, offset, flags);
+}
+
+ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
+  if (faults->wal_read_delay_ms > 0 && has_path_substring(descriptor, ".wal")) {
+    usleep(static_cast<useconds_t>(faults->wal_read_delay_ms * size * 1000 >> 20));
+  }
+  return syscall(SYS_pread64, descriptor, bytes, size, offset);
 }
 
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {

@@ -28,7 +28,7 @@ class ProcessFaults(ctypes.Structure):
         "write_errno", "written_errno", "failure_count", "max_failure_count", "thread_errno",
         "table_write_delay_ms")),
         ("path_substring", ctypes.c_char * 64), ("monotonic_offset_seconds", ctypes.c_int64),
-        ("physical_page_count", ctypes.c_int64)]
+        ("physical_page_count", ctypes.c_int64), ("wal_read_delay_ms", ctypes.c_int64)]
 
     @classmethod
     def create_file(cls, path):

@@ -177,6 +177,26 @@ def test_standby_avoids_or_reports_a_source_that_cannot_read_its_wal(start_clust
     assert standby.get_status()["problems"] == [] and "reseed" not in standby.read_log()
 
 
+def test_standby_catches_up_if_a_wal_segment_takes_seconds_to_read(
+        start_cluster, monkeypatch, process_faults, fault_environment):
+    """After a restart, neither end of the stream has the standby's last record in memory."""
+    cluster = start_cluster(2)
+    create_orders(cluster)
+    cluster.get_primary().execute(WRITE_TWO_SEGMENTS.replace("34000", "7000"))
+    cluster.wait_for_replay()
+    for node in cluster.nodes:
+        node.execute("CHECKPOINT")
+    cluster.stop()
+    process_faults.wal_read_delay_ms = 200
+    with monkeypatch.context() as patch:
+        for name in "LD_PRELOAD", "WALSHIFT_FAULT_FILE":
+            patch.setenv(name, fault_environment[name])
+        launch_nodes(*cluster.nodes)
+    wait_until(lambda: all(node.get_status().get("role") for node in cluster.nodes), "the nodes")
+    insert_orders(cluster)
+    check_row_counts(cluster, 100)
+
+
 def test_repair_continues_after_a_crash(start_cluster, restart_with_faults):
     cluster = start_cluster(3)
     standby = cluster.get_standbys()[0]
