@@ -159,13 +159,24 @@ void DemotionPolicy::end_demoted_sessions(Term demoted_term) {
       interrupt_statement(status, make_lost_transaction_error());
     }
   });
-  runtime::sleep_for(kDisconnectionTimeout);
-  visit_demoted_sessions(demoted_term, [interrupt_time](const SessionStatus& status) {
-    if (!status.is_replication && (status.is_committing || is_running_statement(status)) &&
-        status.statement_start_time < interrupt_time && !status.connection->is_waiting_for_peer()) {
-      status.transport->shut_down();
-    }
-  });
+  for (const bool is_last_attempt : {false, true}) {
+    runtime::sleep_for(kDisconnectionTimeout);
+    visit_demoted_sessions(demoted_term, [&](const SessionStatus& status) {
+      if (status.is_replication || !(status.is_committing || is_running_statement(status)) ||
+          status.statement_start_time >= interrupt_time ||
+          status.connection->is_waiting_for_peer()) {
+        return;
+      }
+      // Only a fatal interrupt ends the wait of a slot operation. A relay reports the closed stream
+      // itself, or moves its session.
+      if (!is_last_attempt && status.relay_session_id == 0 &&
+          status.task->get_wait_event() == runtime::WaitEvent::kOther) {
+        status.task->interrupt(make_demotion_error());
+      } else {
+        status.transport->shut_down();
+      }
+    });
+  }
 }
 
 void DemotionPolicy::visit_demoted_sessions(Term demoted_term,
