@@ -183,25 +183,31 @@ slot::Slot SlotService::create_slot(const SlotUser& user, const SlotCreation& cr
     const LockGuard lock(mutex_);
     temporary_slot_owners_.insert(user.process_id);
   }
+  const slot::Command command{
+      .operation = Operation::kCreate,
+      .session = session,
+      .name = creation.name,
+      .plugin = creation.plugin,
+      .source_name = creation.source_name,
+      .is_temporary = creation.is_temporary,
+      .role_oid = user.role_oid,
+      .backfill = {creation.has_backfill ? slot::BackfillMode::kWaiting
+                                         : slot::BackfillMode::kNone},
+      .shard = creation.shard,
+      .has_ddl_messages = creation.has_ddl_messages,
+      .owner_role_oid = creation.owner_role_oid,
+      .permitted_role_oids = user.permitted_role_oids};
   std::shared_ptr<PendingResult> pending;
   std::optional<SlotCreationId> persisting_id;  // Set once the creation can take effect.
   try {
-    pending =
-        submit_command(scope, {.operation = Operation::kCreate,
-                               .session = session,
-                               .name = creation.name,
-                               .plugin = creation.plugin,
-                               .source_name = creation.source_name,
-                               .is_temporary = creation.is_temporary,
-                               .role_oid = user.role_oid,
-                               .backfill = {creation.has_backfill ? slot::BackfillMode::kWaiting
-                                                                  : slot::BackfillMode::kNone},
-                               .shard = creation.shard,
-                               .has_ddl_messages = creation.has_ddl_messages,
-                               .owner_role_oid = creation.owner_role_oid,
-                               .permitted_role_oids = user.permitted_role_oids});
-    runtime::pause_at_injection_point("creation_after_request");
-    wait_for_start_position(*pending);
+    do {
+      pending = submit_command(scope, command);
+      runtime::pause_at_injection_point("creation_after_request");
+      wait_for_start_position(*pending);
+      // An unfinished or temporary slot of an unreachable node is about to be removed.
+    } while (pending->result.outcome == Outcome::kDuplicateName &&
+             pending->result.slot.owner.is_set() &&
+             wait_for_release({Outcome::kInUse, pending->result.slot}, /*is_unlimited=*/false));
     slot::unwrap_result(pending->result);
     runtime::pause_at_injection_point("creation_before_persist");
     if (creation.before_persist) {
@@ -223,9 +229,6 @@ slot::Slot SlotService::create_slot(const SlotUser& user, const SlotCreation& cr
         scope, {.operation = Operation::kPersist, .session = session, .name = creation.name}));
     runtime::pause_at_injection_point("creation_after_persist");
     check_client_connection(client);
-    if (needs_marker) {
-      runtime::run_blocking([&] { remove_creation_marker(options_.directory, id); });
-    }
     return slot;
   } catch (const std::exception&) {
     if (persisting_id) {
@@ -238,6 +241,20 @@ slot::Slot SlotService::create_slot(const SlotUser& user, const SlotCreation& cr
       release_slot(scope, session, creation.name, kReleaseTimeoutAfterError);
     }
     throw;
+  }
+}
+
+void SlotService::finish_creation(const SlotCreationId& creation, runtime::Transport& client) {
+  try {
+    check_client_connection(client);
+    runtime::run_blocking([&] { remove_creation_marker(options_.directory, creation); });
+  } catch (const std::exception& error) {
+    log_warning("undoing the creation of slot \"{}\": {}", creation.name, error.what());
+    {
+      const LockGuard lock(mutex_);
+      roll_back_creation_unlocked(Scope::kCluster, {}, creation);
+    }
+    client.shut_down();
   }
 }
 

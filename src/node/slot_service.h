@@ -273,6 +273,9 @@ class SlotService final : private slot::Environment {
   // outcome cannot be learned, they throw a fatal 08007; any other error means no effect.
   slot::Slot create_slot(const SlotUser& user, const SlotCreation& creation,
                          const runtime::Transport& client);
+  // A restart undoes the creation of a permanent cluster slot until this call, which must precede
+  // any output to `client`. If it fails, it shuts `client` down and undoes the creation instead.
+  void finish_creation(const SlotCreationId& creation, runtime::Transport& client);
   // For a creation whose client got an error elsewhere. Keeps a slot that a session has used.
   void undo_creation(const SlotCreationId& creation);
   void drop_slot(const SlotUser& user, const std::string& name, bool wait_if_active,

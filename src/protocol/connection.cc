@@ -327,8 +327,17 @@ void Connection::end_output() {
   try_flush();
 }
 
+void Connection::run_send_callbacks() {
+  for (const std::function<void()>& callback : std::exchange(send_callbacks_, {})) {
+    callback();
+  }
+}
+
 void Connection::begin_flush() {
   ++flush_count_;
+  if (!send_callbacks_.empty()) [[unlikely]] {
+    run_send_callbacks();
+  }
   if (flush_callback_) {
     flush_callback_();
   }

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "common/clock.h"
 #include "common/prefetch_list.h"
@@ -131,13 +132,20 @@ class Connection {
   // Those calls run `callback` first, which may change the output buffer. It may be null.
   void set_flush_callback(std::function<void()> callback) { flush_callback_ = std::move(callback); }
 
+  // Runs `callback` once, before any further output is sent. It may wait, even in try_flush, and
+  // must not throw. Its owner calls run_send_callbacks before it ends.
+  void add_send_callback(std::function<void()> callback) {
+    send_callbacks_.push_back(std::move(callback));
+  }
+  void run_send_callbacks();
+
   // Sends what the socket accepts without waiting. Returns true if nothing remains.
   bool try_flush();
 
   // Returns how many of `bytes` it has sent without a copy or a wait: none with TLS or while the
   // output buffer has any.
   size_t try_write_unbuffered(std::string_view bytes) {
-    return tls_ == nullptr && !flush_callback_ && get_unsent_size() == 0
+    return tls_ == nullptr && !flush_callback_ && send_callbacks_.empty() && get_unsent_size() == 0
                ? transport_->try_write(bytes)
                : 0;
   }
@@ -218,6 +226,7 @@ class Connection {
   uint64_t input_offset_ = 0;
   uint64_t flush_count_ = 0;
   std::function<void()> flush_callback_;
+  std::vector<std::function<void()>> send_callbacks_;
   std::unique_ptr<runtime::TlsSession> tls_;
   std::string encrypted_output_;
 };

@@ -62,7 +62,7 @@ struct Command {
   // next other record or the release. Otherwise each confirmation would leave a record to confirm.
   bool is_caught_up = false;
   SessionId target;
-  bool is_rollback = false;  // kDrop: undoes a creation, unless the slot was acquired since.
+  bool is_rollback = false;  // kDrop: undoes a creation, unless Slot::was_used is set.
 
   BackfillState backfill;  // kCreate and kAdvance: the state at the new confirmed_lsn.
   BackfillRequest backfill_request;

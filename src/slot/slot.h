@@ -87,7 +87,7 @@ struct Slot {
   // Both are kInvalidLsn for a slot from before cluster version 3.
   Lsn create_record_lsn = kInvalidLsn;  // Its end. Distinguishes cluster slots of one name.
   Lsn start_lsn = kInvalidLsn;          // The first confirmed_lsn; for a copy, its source's.
-  bool was_acquired = false;
+  bool was_used = false;  // It was acquired or, from version 4, has refused another creation.
 
   BackfillState backfill;               // At confirmed_lsn.
   Lsn last_backfill_lsn = kInvalidLsn;  // The end of the last request that applies to the slot.
@@ -112,7 +112,7 @@ struct Slot {
     return std::tie(name, plugin, scope, state, is_temporary, owner, holder, activation_lsn,
                     restart_lsn, confirmed_lsn, invalidation, invalidation_lsn, inactive_since,
                     codec::kSinceVersion2, role_oid, is_release_pending, skip_start_lsn,
-                    codec::kSinceVersion3, create_record_lsn, start_lsn, was_acquired,
+                    codec::kSinceVersion3, create_record_lsn, start_lsn, was_used,
                     codec::kSinceVersion4, backfill, last_backfill_lsn, backfill_sources, shard,
                     has_ddl_messages, owner_role_oid);
   }

@@ -63,7 +63,7 @@ Outcome acquire_slot(Slot& slot, const Command& command) {
   }
   slot.holder = command.session;
   slot.role_oid = command.role_oid;
-  slot.was_acquired = slot.create_record_lsn != kInvalidLsn || slot.start_lsn != kInvalidLsn;
+  slot.was_used = slot.create_record_lsn != kInvalidLsn || slot.start_lsn != kInvalidLsn;
   return Outcome::kSuccess;
 }
 
@@ -89,7 +89,7 @@ void inherit_backfill(Slot& copy, const Slot& source) {
 // A command can wait behind a partition for any time after its session has ended.
 Outcome check_drop(const Slot& slot, const Command& command) {
   if (slot.create_record_lsn > command.confirmed_lsn ||
-      (command.is_rollback && slot.was_acquired)) {
+      (command.is_rollback && slot.was_used)) {
     return Outcome::kOutdated;
   }
   return is_available(slot, command.session) ? Outcome::kSuccess : Outcome::kInUse;
@@ -207,8 +207,10 @@ Result SlotSet::create_slot(const Command& command, SlotPosition position) {
   if (position.is_version_3 && scope_ == Scope::kCluster) {
     slot.create_record_lsn = position.lsn;
   }
-  if (slots_.contains(command.name)) {
-    return {Outcome::kDuplicateName, slot};
+  if (const auto entry = slots_.find(command.name); entry != slots_.end()) {
+    // The refusal tells a client that the slot exists, so no rollback may remove it afterwards.
+    entry->second.was_used |= position.is_version_4;
+    return {Outcome::kDuplicateName, entry->second};
   }
   if (slots_.size() >= kMaxSlotCount) {
     return {Outcome::kLimitReached, slot};

@@ -14,6 +14,7 @@ struct SlotPosition {
   Lsn restart_lsn = kInvalidLsn;     // Of a slot that starts at `lsn`.
   Lsn activation_lsn = kInvalidLsn;  // kInvalidLsn while decoding is disabled.
   bool is_version_3 = false;         // Whether the slot can store its fields of that version.
+  bool is_version_4 = false;         // Whether all nodes apply the rules of that version.
 };
 
 // The slots of one scope. Every transition is deterministic, so nodes that replay the same log

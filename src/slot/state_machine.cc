@@ -117,7 +117,7 @@ Lsn StateMachine::get_restart_lsn(Lsn applied_lsn) const {
 
 SlotPosition StateMachine::make_position(Lsn lsn, bool is_decoding_enabled) const {
   return {lsn, get_restart_lsn(lsn), is_decoding_enabled ? status_lsn_ : kInvalidLsn,
-          cluster_version_ >= kFormatVersion3};
+          cluster_version_ >= kFormatVersion3, cluster_version_ >= kFormatVersion4};
 }
 
 void StateMachine::complete_request(Request request, const Result& result) {

@@ -5,6 +5,7 @@ import shutil
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 from relay_support import RawSession, read_sql_states
 from test_link_failures import read_final_sql_states
@@ -14,8 +15,8 @@ from test_wire_protocol import encode_query
 from harness.gateway import start_gateway
 from harness.system import wait_until
 from tests.conftest import run_cluster
-from tests.integration.slot_support import (PEEK_CHANGES, SUCCESS, capture_sql_state, create_slot,
-                                            hold_injection_point, list_slots)
+from tests.integration.slot_support import (DROP_SLOT, PEEK_CHANGES, SUCCESS, capture_sql_state,
+                                            create_slot, hold_injection_point, list_slots)
 from tests.releases import get_release_binary
 
 CREATE = "SELECT * FROM pg_create_logical_replication_slot('orders', 'test_decoding')"
@@ -61,6 +62,112 @@ def test_creation_is_undone_if_its_node_is_killed_before_the_result(source_node,
     source_node.start()
     assert list_settled_slots(source_node) == set()
     wait_until(lambda: not list_markers(source_node), "the removal of the marker")
+
+
+SLEEP = "pg_sleep(600)"
+CANCEL_SLEEP = "SELECT {}(pid) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+# Maps each way to delay the result of a creation to its request.
+DELAYED_CREATIONS = {
+    "statement": f"{CREATE}; SELECT {SLEEP}",
+    "expression": CREATE.replace("*", f"*, {SLEEP}"),
+    "block": f"DO $$ BEGIN {CREATE.replace('SELECT', 'PERFORM')}; PERFORM {SLEEP}; END $$",
+    "commit": f"{CREATE}; CREATE TABLE IF NOT EXISTS consumers (); COMMIT; SELECT {SLEEP}",
+    "two-slots": f"{CREATE}; {CREATE.replace('orders', 'search')}; SELECT {SLEEP}"}
+
+
+def start_sleeping_request(node, session, query):
+    session.send_request(query)
+    wait_until(lambda: node.execute("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"),
+               "pg_sleep")
+    assert "orders" in list_slots(node)
+
+
+@pytest.mark.parametrize("query", DELAYED_CREATIONS.values(), ids=DELAYED_CREATIONS)
+def test_creation_is_undone_if_a_kill_interrupts_the_rest_of_its_request(source_node, stack, query):
+    start_sleeping_request(source_node, RawSession(stack, source_node), query)
+    source_node.kill()
+    source_node.start()
+    assert list_settled_slots(source_node) == set()
+
+
+def test_creation_is_undone_if_its_gateway_is_killed_in_the_rest_of_its_request(source_node, stack):
+    gateway = stack.enter_context(start_gateway(source_node.cluster))
+    start_sleeping_request(source_node, RawSession(stack, gateway), DELAYED_CREATIONS["statement"])
+    gateway.kill()
+    gateway.start()
+    wait_until(gateway.is_healthy, "the new gateway")
+    wait_until(lambda: list_settled_slots(source_node) == set(), "the rollback")
+
+
+def test_creation_is_undone_if_its_client_leaves_in_the_rest_of_its_request(source_node, stack):
+    session = RawSession(stack, source_node)
+    start_sleeping_request(source_node, session, DELAYED_CREATIONS["statement"])
+    session.socket.shutdown(socket.SHUT_RDWR)
+    source_node.execute(CANCEL_SLEEP.format("pg_cancel_backend"))
+    wait_until(lambda: list_settled_slots(source_node) == set(), "the rollback")
+    wait_until(lambda: not list_markers(source_node), "the removal of the marker")
+
+
+@pytest.mark.parametrize("function", ["pg_cancel_backend", "pg_terminate_backend"])
+def test_creation_whose_result_precedes_an_error_survives_a_kill(source_node, stack, function):
+    session = RawSession(stack, source_node)
+    start_sleeping_request(source_node, session, DELAYED_CREATIONS["statement"])
+    source_node.execute(CANCEL_SLEEP.format(function))
+    session.socket.recv(1)
+    source_node.kill()
+    source_node.start()
+    assert list_settled_slots(source_node) == {"orders"}
+
+
+def test_creation_whose_result_precedes_a_large_one_survives_a_kill(source_node, stack):
+    session = RawSession(stack, source_node)
+    start_sleeping_request(source_node, session,
+                           f"{CREATE}; SELECT repeat('x', 70000); SELECT {SLEEP}")
+    session.socket.recv(1)
+    source_node.kill()
+    source_node.start()
+    assert list_settled_slots(source_node) == {"orders"}
+
+
+def kill_during_creation(cluster, stack, injection_point):
+    """Returns the killed standby."""
+    primary, standby = cluster.get_primary(), cluster.get_standbys()[-1]
+    create_slot(primary, "source")
+    with hold_injection_point(standby, injection_point) as wait_for_hits:
+        RawSession(stack, standby).send_request(CREATE)
+        wait_for_hits()
+        standby.kill()
+    return standby
+
+
+def test_slot_that_a_retry_has_found_is_not_undone(start_cluster, stack):
+    cluster = start_cluster(3)
+    standby = kill_during_creation(cluster, stack, "creation_after_persist")
+    assert capture_sql_state(cluster.get_primary(), CREATE) == "42710"
+    standby.start()
+    wait_until(lambda: not list_markers(standby), "the removal of the marker")
+    assert list_settled_slots(cluster.get_primary()) == {"orders"}
+
+
+def test_retry_waits_for_the_removal_of_an_unfinished_slot(start_cluster, stack):
+    cluster = start_cluster(3)
+    primary = cluster.get_primary()
+    session = stack.enter_context(primary.connect())
+    kill_during_creation(cluster, stack, "creation_before_persist")
+    wait_until(lambda: not all(member["is_reachable"]
+                               for member in primary.get_status()["members"]), "the lost link")
+    session.execute(CREATE)
+    assert list_settled_slots(primary) == {"orders"}
+
+
+def test_drop_without_a_quorum_gets_an_error(start_cluster):
+    cluster = start_cluster(2)
+    primary, [standby] = cluster.get_primary(), cluster.get_standbys()
+    create_slot(primary, "orders")
+    with contextlib.closing(primary.connect()) as session:
+        standby.kill()
+        with pytest.raises(psycopg.Error, match="is unknown"):
+            session.execute(DROP_SLOT, ["orders"])
 
 
 def test_answered_creation_survives_a_kill(source_node):

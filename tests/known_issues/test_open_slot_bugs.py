@@ -4,15 +4,14 @@ import contextlib
 import select
 import time
 
-import psycopg
 import psycopg2
 import pytest
 from relay_support import LinkProxy
 
 from harness.system import wait_until
-from tests.integration.slot_support import (CREATE_TABLE, DROP_SLOT, SUCCESS, capture_sql_state,
-                                            create_slot, get_slot_column, hold_injection_point,
-                                            insert_items, list_slots, open_stream, peek_item_ids)
+from tests.integration.slot_support import (CREATE_TABLE, SUCCESS, capture_sql_state, create_slot,
+                                            get_slot_column, insert_items, open_stream,
+                                            peek_item_ids)
 from tests.known_issues.support import (check_result, list_open_bugs, mark_open_bug, poll_condition,
                                         poll_response, try_remove_first_segment)
 
@@ -93,42 +92,3 @@ def test_lock_wait_after_an_advance_is_cancelled(node, connect):
     session.pgconn.send_query(b"SELECT pg_advisory_lock(1)"
                               b" FROM pg_replication_slot_advance('orders', pg_current_wal_lsn())")
     assert poll_response(session, 3)
-
-
-@mark_open_bug("slot-function-disconnected-without-error", is_race=True)
-def test_drop_without_a_quorum_gets_an_error(start_cluster, connect):
-    cluster = start_cluster(3)
-    primary, standbys = cluster.get_primary(), cluster.get_standbys()
-    create_slot(primary, "orders")
-    session = connect(primary)
-    for standby in standbys:
-        standby.kill()  # Trigger.
-    with pytest.raises(psycopg.Error) as failure:
-        session.execute(DROP_SLOT, ["orders"])
-    assert "is unknown" in str(failure.value)
-
-
-@mark_open_bug("timed-out-creation-takes-effect")
-def test_creation_is_undone_if_a_kill_interrupts_the_rest_of_its_request(node, connect):
-    connect(node).pgconn.send_query(
-        b"SELECT pg_create_logical_replication_slot('orders', 'pgoutput'); SELECT pg_sleep(600)")
-    wait_until(lambda: node.execute("SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep'"),
-               "the second statement")
-    node.kill()  # Trigger.
-    node.start()
-    assert poll_condition(lambda: not list_slots(node), 1)
-
-
-@mark_open_bug("timed-out-creation-takes-effect", is_race=True)
-def test_slot_that_a_retry_has_found_is_not_undone(start_cluster, connect):
-    cluster = start_cluster(3)
-    primary, standby = cluster.get_primary(), cluster.get_standbys()[-1]
-    create = "SELECT pg_create_logical_replication_slot('orders', 'pgoutput')"
-    with hold_injection_point(standby, "creation_after_persist") as wait_for_hits:
-        connect(standby).pgconn.send_query(create.encode())
-        wait_for_hits()
-        standby.kill()
-    if (sql_state := capture_sql_state(primary, create)) != "42710":
-        pytest.fail(f"the retry got {sql_state}")
-    standby.start()  # Trigger.
-    assert not poll_condition(lambda: not list_slots(primary), 3)

@@ -111,8 +111,16 @@ slot::Slot create_slot(Session& session, node::SlotCreation creation, SlotOption
   if (SessionRelay* relay = session.get_relay()) {
     creation.announce_persist = std::bind_front(&SessionRelay::announce_slot_creation, relay);
   }
-  slot::Slot slot = service.create_slot(session.get_slot_user(), creation,
-                                        session.get_connection().get_transport());
+  protocol::Connection& connection = session.get_connection();
+  slot::Slot slot =
+      service.create_slot(session.get_slot_user(), creation, connection.get_transport());
+  if (slot.scope == slot::Scope::kCluster && !slot.is_temporary) {
+    // The rest of the request can delay the result for any time.
+    connection.add_send_callback(
+        [&service, &connection, id = node::SlotCreationId{slot.name, slot.create_record_lsn}] {
+          service.finish_creation(id, connection.get_transport());
+        });
+  }
   // The slot exists, so a late cancellation must not fail the statement.
   session.disable_cancellation();
   return slot;

@@ -70,6 +70,7 @@ Session::Session(const ServerContext& server, protocol::Connection& connection,
 Session::~Session() {
   transaction_block_.rollback();
   deferred_advances_.reset();
+  connection_.run_send_callbacks();
   get_node().get_slot_service().end_session(status_.process_id);
   server_.sessions.remove_session(status_);
   // The task can continue as a relay.
