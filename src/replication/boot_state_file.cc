@@ -21,6 +21,10 @@ std::string format_name(const Options& options) {
                      compute_checksum(get_member(options, options.node_id).peer_address));
 }
 
+uint64_t compute_directory_checksum(const Path& directory) {
+  return compute_checksum(directory.native(), kLayoutVersion);
+}
+
 void* map_shared_memory(const std::string& name, size_t size) {
   const auto make_error = [&](int code) {
     return Error(sql_state::kIoError, "cannot map \"/dev/shm{}\": {}", name,
@@ -54,7 +58,7 @@ BootStateFile::BootStateFile(const Options& options, const wal::Wal& wal) {
   } catch (const Error& error) {
     log_warning("{}; each restart of this node will count as a reboot", error.what());
   }
-  const uint64_t checksum = compute_checksum(options.directory.native(), kLayoutVersion);
+  const uint64_t checksum = compute_directory_checksum(options.directory);
   if (contents_->directory_checksum != checksum) {
     *contents_ = {.directory_checksum = checksum};
   }
@@ -69,6 +73,16 @@ BootStateFile::~BootStateFile() {
   if (contents_ != &private_contents_) {
     ::munmap(contents_, sizeof(Contents));
   }
+}
+
+bool BootStateFile::has_stored_wal(const Options& options, const Path& directory) try {
+  auto* const contents =
+      static_cast<Contents*>(map_shared_memory(format_name(options), sizeof(Contents)));
+  const absl::Cleanup unmap = [contents] { ::munmap(contents, sizeof(Contents)); };
+  return contents->directory_checksum == compute_directory_checksum(directory) &&
+         contents->boot_state.flush_position.term > 0;
+} catch (const Error&) {
+  return false;  // The constructor logs the cause.
 }
 
 void BootStateFile::remove_file(const Options& options) {

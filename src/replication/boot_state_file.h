@@ -20,6 +20,9 @@ class BootStateFile {
 
   consensus::BootScopedState& get_boot_state() { return contents_->boot_state; }
 
+  // Returns whether the node has stored WAL in `directory` since the machine booted.
+  static bool has_stored_wal(const Options& options, const Path& directory);
+
   // Has the effect of a reboot on the node's next start.
   static void remove_file(const Options& options);
 

@@ -13,6 +13,7 @@
 #include "node/initialization_marker.h"
 #include "node/node.h"
 #include "node/slot_lag.h"
+#include "replication/boot_state_file.h"
 #include "runtime/crash_report.h"
 #include "runtime/huge_pages.h"
 #include "runtime/signals.h"
@@ -102,11 +103,14 @@ void configure_cluster_creation(const Path& configuration_path, bool creates_clu
   if (can_write_marker) {
     options.initialization_marker_path = node::get_initialization_marker_path(configuration_path);
   }
+  const auto appears_new = [&] {
+    return can_write_marker && !has_creation_expired(configuration_path) &&
+           !has_archived_wal(options.disk.archive_directory,
+                             options.replication.system_identifier) &&
+           !replication::BootStateFile::has_stored_wal(options.replication, options.directory);
+  };
   options.can_create_cluster =
-      (creates_cluster || (can_write_marker && !has_creation_expired(configuration_path) &&
-                           !has_archived_wal(options.disk.archive_directory,
-                                             options.replication.system_identifier))) &&
-      !is_cluster_initialized(configuration_path);
+      !is_cluster_initialized(configuration_path) && (creates_cluster || appears_new());
   if (!options.can_create_cluster && options.replication.members.size() == 1 &&
       !node::has_data(options.directory)) {
     throw make_missing_data_error(options.directory);

@@ -16,7 +16,7 @@ from tests.integration.archive_support import wait_for_archive
 from tests.integration.node_support import (flip_bit, remove_parity, suspend_statistics,
                                             write_stable_table_file)
 from tests.integration.test_history_loss import (check_row_counts, create_orders, insert_orders,
-                                                 launch_nodes)
+                                                 launch_nodes, wait_for_problem)
 
 ROW_COUNT = 20000
 COUNT_ITEMS = "SELECT count(*) FROM items WHERE label = repeat(md5(id::text), 32)"
@@ -262,6 +262,30 @@ def test_new_configuration_of_an_archived_cluster_starts_no_cluster(start_cluste
     node.directory.with_name("created_at").write_text(f"{int(time.time())}\n")
     command = [node.cluster.binary, "serve", "--config", node.directory.with_suffix(".toml")]
     assert "Mount the volume" in run_command(*command, check=False, timeout=20).stderr
+
+
+def reset_to_unused_configuration(cluster):
+    create_orders(cluster)
+    cluster.stop()
+    for node in cluster.nodes:
+        shutil.rmtree(node.directory)
+        node.directory.with_suffix(".initialized").unlink()
+        node.directory.with_name("created_at").write_text(f"{int(time.time())}\n")
+
+
+def test_unused_configuration_starts_no_cluster_before_a_reboot(node):
+    reset_to_unused_configuration(node.cluster)
+    for _ in range(2):  # A refused start keeps the boot state.
+        assert "Mount the volume" in node.cluster.run_command("up", check=False).stderr
+
+
+def test_unused_configuration_starts_no_cluster_while_one_host_has_not_rebooted(start_cluster):
+    cluster = start_cluster(3)
+    reset_to_unused_configuration(cluster)
+    for node in cluster.nodes[1:]:
+        node.remove_boot_state()
+    launch_nodes(*cluster.nodes)
+    wait_for_problem(cluster.nodes[0], "no_data")
 
 
 def reset_to_old_configuration(cluster):

@@ -239,6 +239,19 @@ def test_local_peek_reaches_an_lsn_that_another_node_has_shown(start_cluster):
             admin.execute("SELECT injection_points_detach('replay_before_slot')")
 
 
+@pytest.mark.parametrize("server_fixture", ["node", "postgres"])
+def test_client_that_exits_without_a_terminate_message_consumes(request, server_fixture):
+    server = request.getfixturevalue(server_fixture)
+    server.execute(CREATE_TABLE)
+    server.execute("SELECT pg_create_logical_replication_slot('orders', 'test_decoding')")
+    insert_items(server, 1)
+    with server.connect() as session, socket.socket(fileno=os.dup(session.fileno())) as client:
+        assert parse_item_ids(session.execute(GET_CHANGES)) == [1]
+        client.shutdown(socket.SHUT_RDWR)
+        session.close()
+    assert peek_after_release(server) == []
+
+
 def test_next_call_on_any_session_or_node_repeats_nothing(cluster):
     primary = cluster.get_primary()
     primary.execute(CREATE_TABLE)

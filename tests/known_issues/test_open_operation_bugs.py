@@ -51,8 +51,8 @@ def test_copy_from_before_the_cluster_grew_does_not_lead(node, tmp_path):
 
 
 @mark_open_bug("new-configuration-starts-empty-cluster")
-def test_unused_copy_of_a_configuration_starts_no_empty_cluster(walshift_binary, tmp_path,
-                                                                base_port):
+def test_unused_configuration_starts_no_empty_cluster_after_a_reboot(walshift_binary, tmp_path,
+                                                                     base_port):
     cluster = Cluster(walshift_binary, tmp_path / "data", base_port, 1)
     (tmp_path / "hosts").write_text("127.0.0.1")
     cluster.run_command("init", "--hosts", tmp_path / "hosts", "--base-port", base_port,
@@ -60,6 +60,7 @@ def test_unused_copy_of_a_configuration_starts_no_empty_cluster(walshift_binary,
     shutil.copytree(cluster.directory, tmp_path / "copy")  # Trigger.
     with cluster:
         cluster.get_primary().execute(CREATE_TABLE)
+    cluster.nodes[0].remove_boot_state()
     shutil.rmtree(cluster.directory)
     shutil.copytree(tmp_path / "copy", cluster.directory)
     try:

@@ -41,19 +41,29 @@ def test_slot_is_readable_or_invalidated(start_cluster, statements, query, known
         check_result(sql_state, SUCCESS, known_failure)
 
 
-@mark_open_bug("polled-changes-lost-in-proxy", is_race=True)
-def test_changes_that_only_a_proxy_received_are_delivered_again(node, stack, connect):
-    node.execute(CREATE_TABLE)
-    create_slot(node, "orders")
-    insert_items(node, 1)
-    proxy = stack.enter_context(contextlib.closing(LinkProxy(node)))
-    session = connect(node, port=proxy.address.partition(":")[2], password=node.password)
+def poll_through_dying_proxy(server, stack, connect, **options):
+    """Returns the IDs that the slot still has."""
+    server.execute(CREATE_TABLE)
+    server.execute("SELECT pg_create_logical_replication_slot('orders', 'test_decoding')")
+    insert_items(server, 1)
+    start_lsn = get_slot_column(server, "orders", "confirmed_flush_lsn")
+    proxy = stack.enter_context(contextlib.closing(LinkProxy(server)))
+    session = connect(server, port=proxy.address.partition(":")[2], **options)
     proxy.drops_output = True
     session.pgconn.send_query(GET_CHANGES.encode())  # Trigger.
-    poll_condition(lambda: get_slot_column(node, "orders", "confirmed_flush_lsn > restart_lsn"), 1)
+    poll_condition(lambda: get_slot_column(server, "orders", "confirmed_flush_lsn") != start_lsn, 10)
     proxy.cut_link()
-    wait_until(lambda: not get_slot_column(node, "orders", "active"), "the slot's release")
-    assert peek_item_ids(node, "orders") == [1]
+    wait_until(lambda: not get_slot_column(server, "orders", "active"), "the slot's release")
+    return peek_item_ids(server, "orders")
+
+
+@mark_open_bug("polled-changes-lost-in-proxy", is_race=True)
+def test_changes_that_only_a_proxy_received_are_delivered_again(node, stack, connect):
+    assert poll_through_dying_proxy(node, stack, connect, password=node.password) == [1]
+
+
+def test_postgresql_loses_changes_that_only_a_proxy_received(postgres, stack, connect):
+    assert poll_through_dying_proxy(postgres, stack, connect) == []
 
 
 @mark_open_bug("invalidation-inside-transaction")
