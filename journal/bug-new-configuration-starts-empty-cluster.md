@@ -13,9 +13,19 @@
   `tests/integration/test_operator_mistakes.py`.
 - **Later:** the cluster's subdirectory in `wal_archive_directory` also counts as a marker, because it is on other
   storage (`test_new_configuration_of_an_archived_cluster_starts_no_cluster`).
-- **What no fix can cover:** new output of `cluster init`, or an unused copy or a self-written file under a day
-  old, on hosts that all lack their data. Those are exactly the inputs of a real first start, which must create
-  a cluster. A mandatory option would only be one more such input, which automation would pass each time. New
-  output has another system identifier, so it cannot open or overwrite the old data.
+- **Later still:** a node with an empty disk erased its boot-scoped state, which showed that it had stored WAL. That
+  state now denies the permission, and one such host stops the first election
+  (`test_unused_configuration_starts_no_cluster_*` in `tests/integration/test_recovery_procedures.py`).
+- **What remains:** new output of `cluster init`, or an unused copy or a self-written file under a day old, on
+  rebooted hosts that all lack their data. Files, command and memory then equal those of a real first start, so any
+  rule that refuses the one refuses the other. New output has another system identifier, so it cannot open or overwrite
+  the old data.
 
-`test_unused_copy_of_a_configuration_starts_no_empty_cluster` in `tests/known_issues` shows the unused copy.
+| Option, compared on paper | Result |
+|---|---|
+| A token in the configuration or the data directory, which the first start consumes | The unused copy has it too. |
+| A marker elsewhere on the host | A replaced host or container lacks it, as it lacks the boot-scoped state. |
+| A mandatory `--create-cluster` | Automation passes it at each start, and `cluster up` would imply it. |
+| A separate command that an operator sends once to the waiting nodes | Removes the cause, unless automation repeats it too. It changes every documented first start, with `cluster up`, `serve` or systemd, so it was not built. |
+
+`test_unused_configuration_starts_no_empty_cluster_after_a_reboot` in `tests/known_issues` shows the unused copy.

@@ -27,12 +27,29 @@ The node also gives its relay a signed rollback request, which the relay sends t
 session before it has passed on a row. The node cannot decide that itself, because a link can fail after the delivery.
 Cost: two directory syncs, and behind a relay one round trip.
 
-What remains is a kill between the marker's removal and the write to the socket, and a node that never returns.
-The rest of the request runs between those two, so a kill during a later statement of it keeps the slot too.
+At first the creating function removed the marker itself, so a kill during the rest of the request kept the slot. Now
+the connection removes it before it next sends anything, or the session at its end, because a fatal error follows the
+buffered result. Any output counts, since undoing a slot whose result may have arrived is the worse error. Flushing the
+result after its statement would have missed a wait inside that statement, and libpq's `PQexec` would not show it.
 
-The undo can also come late: a retry on another node gets 42710, and the unused slot disappears when the killed node
-returns. Counting that refusal as a use would keep the slot for good under a client that retries until it succeeds, and
-would not cover one that only reads `pg_replication_slots`. So it stays open.
+The undo could also come late: a retry on another node got 42710, and the unused slot disappeared when the killed node
+returned. Only that node knows whether it sent the result, so the others can neither undo nor replace the slot.
+
+| Answer to the retry | Result |
+|---|---|
+| Wait for the killed node | It may never return, and every node would need to know which creations are in doubt. |
+| 42710, which counts as a use of the slot | Chosen, from cluster version 4, since all nodes must apply the same rule. The answer stays true. A client that retries until it succeeds must drop the slot, as in PostgreSQL. |
+
+A retry also got 42710 for an unfinished slot in the second before its killed node was revoked. It now waits for that.
+
+What remains (`tests/known_issues/test_open_slot_bugs.py` has the last three):
+
+- A kill between the marker's removal and the write to the socket, and a node that never returns, keep the slot.
+- A local slot has no marker. It has no unique creation LSN, and its first use is not durable at once, so an undo could
+  drop a slot that a consumer has.
+- `pg_replication_slots` lists a slot that is later undone. Counting a listing as a use would let any monitoring keep
+  every failed creation.
+- A copy of the directory with the marker undoes a successful creation, unless something shows that the copy is old.
 
 Tests: `tests/integration/test_slot_lifetimes.py`.
 

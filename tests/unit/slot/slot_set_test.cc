@@ -46,6 +46,16 @@ TEST_F(SlotSetTest, CleanupOfDuplicateCreationKeepsExistingSlot) {
   EXPECT_NE(slots_.find_slot("a"), nullptr);
 }
 
+// Release 0.3.0 applies the same records below version 4.
+TEST_F(SlotSetTest, DuplicateCreationPreventsRollbackFromVersion4) {
+  for (const bool is_version_4 : {false, true}) {
+    create_slot({Operation::kCreate, kFirstSession, "b"});
+    slots_.apply_command({Operation::kCreate, kSecondSession, "b"}, {.is_version_4 = is_version_4});
+    apply_command({.operation = Operation::kDrop, .name = "b", .is_rollback = true});
+    EXPECT_EQ(slots_.find_slot("b") != nullptr, is_version_4);
+  }
+}
+
 TEST_F(SlotSetTest, AcquisitionIsExclusiveAndFenced) {
   apply_command({Operation::kAcquire, kFirstSession, "a"});
   EXPECT_EQ(apply_command({Operation::kAcquire, kSecondSession, "a"}), sql_state::kObjectInUse);

@@ -68,6 +68,21 @@ TEST_F(WalTest, RecoversRecordsOfAllSizesAcrossSegments) {
   EXPECT_GT(Segment::list_segments(get_wal_directory()).size(), 2U);
 }
 
+TEST_F(WalTest, FindsRecordBeforeAnLsnWithAnyExpectedStart) {
+  append_durably("first");
+  const Lsn end_lsn = append_durably("second").end_lsn;
+  const Lsn last_lsn = append_durably("third").end_lsn;
+  reopen();
+  for (Lsn start_lsn = kFirstLsn - 1; start_lsn <= last_lsn + 1; ++start_lsn) {
+    for (const Lsn lsn : {end_lsn - 1, end_lsn}) {
+      std::vector<std::string> payloads;
+      wal->visit_record_before(
+          lsn, [&](const Record& record) { payloads.emplace_back(record.payload); }, start_lsn);
+      EXPECT_THAT(payloads, ElementsAre("second")) << start_lsn;
+    }
+  }
+}
+
 TEST_F(WalTest, KeepsEveryConcurrentAppend) {
   {
     std::vector<std::jthread> writers;

@@ -1,10 +1,0 @@
-# Bug: a slot function is disconnected without an error
-
-Found by an independent tester of histories (a model). Release 0.2.0 has it too. If a primary has no quorum for over
-8.4 s during a drop, creation, advance or poll, the socket can close without 08007 or 40001. Nothing is lost.
-
-Cause, from reading: `DemotionPolicy` interrupts a statement 5 s after the node has stepped down, and closes its socket
-1 s later. `commit_command` ignores that interrupt, and the release after an error also waits 1 s.
-
-The bug is open, and no fix has been tried. A fatal interrupt before the close would produce the error, but would also
-end relayed sessions that a gateway now moves. `test_drop_without_a_quorum_gets_an_error` in `tests/known_issues` shows it.
