@@ -183,20 +183,19 @@ slot::Slot SlotService::create_slot(const SlotUser& user, const SlotCreation& cr
     const LockGuard lock(mutex_);
     temporary_slot_owners_.insert(user.process_id);
   }
-  const slot::Command command{
-      .operation = Operation::kCreate,
-      .session = session,
-      .name = creation.name,
-      .plugin = creation.plugin,
-      .source_name = creation.source_name,
-      .is_temporary = creation.is_temporary,
-      .role_oid = user.role_oid,
-      .backfill = {creation.has_backfill ? slot::BackfillMode::kWaiting
-                                         : slot::BackfillMode::kNone},
-      .shard = creation.shard,
-      .has_ddl_messages = creation.has_ddl_messages,
-      .owner_role_oid = creation.owner_role_oid,
-      .permitted_role_oids = user.permitted_role_oids};
+  const slot::Command command{.operation = Operation::kCreate,
+                              .session = session,
+                              .name = creation.name,
+                              .plugin = creation.plugin,
+                              .source_name = creation.source_name,
+                              .is_temporary = creation.is_temporary,
+                              .role_oid = user.role_oid,
+                              .backfill = {creation.has_backfill ? slot::BackfillMode::kWaiting
+                                                                 : slot::BackfillMode::kNone},
+                              .shard = creation.shard,
+                              .has_ddl_messages = creation.has_ddl_messages,
+                              .owner_role_oid = creation.owner_role_oid,
+                              .permitted_role_oids = user.permitted_role_oids};
   std::shared_ptr<PendingResult> pending;
   std::optional<SlotCreationId> persisting_id;  // Set once the creation can take effect.
   try {

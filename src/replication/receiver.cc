@@ -124,7 +124,8 @@ bool Receiver::receive_from(NodeId source_id) {
     return is_fallback && size == 0 && get_monotonic_time() >= retry_time;
   };
   return receive_wal_stream(channel, wal_, consensus_, options_.election_timeout, progress_,
-                            last_request_, std::bind_front(&Receiver::wait_for_credit, this), should_stop);
+                            last_request_, std::bind_front(&Receiver::wait_for_credit, this),
+                            should_stop);
 }
 
 // Standbys fill together, so those that are current pause only for a shortage of their own WAL.

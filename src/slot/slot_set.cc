@@ -88,8 +88,7 @@ void inherit_backfill(Slot& copy, const Slot& source) {
 
 // A command can wait behind a partition for any time after its session has ended.
 Outcome check_drop(const Slot& slot, const Command& command) {
-  if (slot.create_record_lsn > command.confirmed_lsn ||
-      (command.is_rollback && slot.was_used)) {
+  if (slot.create_record_lsn > command.confirmed_lsn || (command.is_rollback && slot.was_used)) {
     return Outcome::kOutdated;
   }
   return is_available(slot, command.session) ? Outcome::kSuccess : Outcome::kInUse;
