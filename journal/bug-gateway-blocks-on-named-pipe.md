@@ -5,4 +5,4 @@ changes, the gateway ignores SIGTERM.
 
 Cause, from reading: the reload blocks while it opens the pipe, and the shutdown waits for that thread.
 
-The bug is open, with no test. That commit stays, because without it a key replacement stops every gateway.
+The bug is open, and `test_gateway_with_its_key_in_a_pipe_stops` shows it. That commit stays, because without it a key replacement stops every gateway.
