@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "common/memory_budget.h"
@@ -19,6 +20,7 @@ struct ConstraintModes {
   size_t violation_count = 0;      // Later elements of DeferredChecks::violations are rolled back.
   size_t trigger_event_count = 0;  // Likewise for DeferredChecks::trigger_events
   size_t fired_event_count = 0;    // and DeferredChecks::fired_event_indexes.
+  size_t checked_violation_count = 0;  // SET CONSTRAINTS has found the earlier ones resolved.
 
   bool is_deferred(Oid constraint_oid, bool is_initially_deferred) const {
     const auto mode = by_key_oid.find(constraint_oid);
@@ -54,6 +56,11 @@ struct DeferredChecks {
   std::vector<size_t> fired_event_indexes;  // Into trigger_events, in the order of firing.
   MemoryReservation memory;
 
+  std::span<const DeferredViolation> get_unchecked_violations() const {
+    return std::span(violations)
+        .first(modes.violation_count)
+        .subspan(modes.checked_violation_count);
+  }
   bool is_empty() const { return violations.empty() && trigger_events.empty(); }
 };
 

@@ -78,6 +78,33 @@ def test_children_before_their_deferred_parents_take_linear_time(connection):
             connection.execute("SET CONSTRAINTS ALL IMMEDIATE")
 
 
+def test_set_constraints_checks_each_violation_once(connection):
+    with connection.transaction(force_rollback=True):
+        connection.execute("""SET LOCAL statement_timeout = '30s';
+            CREATE TABLE late_parents (id int PRIMARY KEY);
+            CREATE TABLE early_children (parent_id int REFERENCES late_parents DEFERRABLE);
+            DO 'BEGIN FOR n IN 1..20000 LOOP
+                SET CONSTRAINTS ALL DEFERRED;
+                INSERT INTO early_children VALUES (n); INSERT INTO late_parents VALUES (n);
+                SET CONSTRAINTS ALL IMMEDIATE;
+            END LOOP; END'""")
+
+
+@pytest.mark.parametrize("statements", [
+    "SAVEPOINT s; INSERT INTO items VALUES (2); SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s",
+    "INSERT INTO items VALUES (3, NULL, 4); INSERT INTO items VALUES (4);"
+    " SET CONSTRAINTS items_second_id_fkey IMMEDIATE",
+    "INSERT INTO items VALUES (2); SET CONSTRAINTS ALL IMMEDIATE; SET CONSTRAINTS ALL DEFERRED;"
+    " DELETE FROM items WHERE id = 2"])
+def test_commit_finds_a_violation_after_set_constraints(connection, statements):
+    connection.execute(f"""BEGIN; CREATE TABLE items (id int PRIMARY KEY,
+        first_id int REFERENCES items INITIALLY DEFERRED,
+        second_id int REFERENCES items INITIALLY DEFERRED);
+        INSERT INTO items VALUES (1, 2); {statements}""")
+    with pytest.raises(errors.ForeignKeyViolation, match="items_first_id_fkey"):
+        connection.execute("COMMIT")
+
+
 def test_cascade_has_no_depth_limit(connection):
     connection.execute("""
         CREATE TABLE chain (id int PRIMARY KEY, previous int REFERENCES chain ON DELETE CASCADE);

@@ -156,6 +156,8 @@ def test_detached_partition_escapes_no_deferred_check(node, parent, partition):
         ALTER TABLE orders ADD FOREIGN KEY (total) REFERENCES customers INITIALLY DEFERRED""")
     detach = f"ALTER TABLE {parent} DETACH PARTITION {partition}"
     assert capture_sql_state(node, f"DELETE FROM customers WHERE id = 7; {detach}") == "55006"
+    node.execute("BEGIN; DELETE FROM customers WHERE id = 7; INSERT INTO customers VALUES (7);"
+                 f"SET CONSTRAINTS ALL IMMEDIATE; {detach}; ROLLBACK")
     node.execute(f"DELETE FROM customers WHERE id = 8; {detach}; DROP TABLE {partition}")
 
 

@@ -156,8 +156,7 @@ void check_unreferenced(const Table& table, const catalog::ForeignKey& key, cons
 void check_no_deferred_violation(const Table& table, std::span<const Table* const> ancestors,
                                  Context& context) {
   const DeferredChecks& checks = context.get_session().get_deferred_checks();
-  for (const DeferredViolation& violation :
-       std::span(checks.violations).first(checks.modes.violation_count)) {
+  for (const DeferredViolation& violation : checks.get_unchecked_violations()) {
     if (std::ranges::count(ancestors, violation.child_oid, &Table::oid) > 0) {
       throw Error(sql_state::kObjectInUse,
                   "cannot detach \"{}\" because a deferred foreign key check is pending",

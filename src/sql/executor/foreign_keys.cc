@@ -143,18 +143,22 @@ class Enforcer {
     return triggers;
   }
 
-  void check_violation(const DeferredViolation& violation, bool is_commit) {
+  // Returns false if the key is still deferred, and throws if the violation remains.
+  bool check_violation(const DeferredViolation& violation, bool is_commit) {
     const catalog::TablePtr child = open_table(violation.child_oid);
     if (child == nullptr) {
-      return;
+      return true;
     }
     const auto key = std::ranges::find(child->foreign_keys, violation.key_oid, &ForeignKey::oid);
-    if (key == child->foreign_keys.end() || (!is_commit && is_deferred(*key, session_))) {
-      return;
+    if (key == child->foreign_keys.end()) {
+      return true;
+    }
+    if (!is_commit && is_deferred(*key, session_)) {
+      return false;
     }
     const KeyReference reference{child, &*key, open_table(key->parent_oid)};
     if (list_key_types(reference) != violation.key_types) {
-      return;  // The type change has validated the key.
+      return true;  // The type change has validated the key.
     }
     Row row(child->columns.size());
     for (size_t i = 0; i < key->columns.size(); ++i) {
@@ -163,6 +167,7 @@ class Enforcer {
     if (!lock_parent(reference, row) && has_child(reference, row)) {
       throw redact_row_values(make_child_error(reference, row, session_), child->oid, session_);
     }
+    return true;
   }
 
  private:
@@ -487,11 +492,12 @@ void check_deferred_violations(SessionContext& session, bool is_commit) {
   session.get_transaction().begin_statement(/*is_query=*/false);
   fire_deferred_triggers(session, is_commit);
   Enforcer enforcer(session);
-  const DeferredChecks& checks = session.get_deferred_checks();
-  for (const DeferredViolation& violation :
-       std::span(checks.violations).first(checks.modes.violation_count)) {
+  DeferredChecks& checks = session.get_deferred_checks();
+  bool are_all_checked = true;
+  for (const DeferredViolation& violation : checks.get_unchecked_violations()) {
     runtime::yield_if_due();
-    enforcer.check_violation(violation, is_commit);
+    are_all_checked &= enforcer.check_violation(violation, is_commit);
+    checks.modes.checked_violation_count += are_all_checked ? 1 : 0;
   }
   const catalog::Catalog& catalog = *session.get_transaction().get_catalog();
   std::erase_if(session.get_deferred_checks().modes.pending_checks, [&](const auto& check) {
