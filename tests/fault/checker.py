@@ -346,8 +346,12 @@ class Checker:
             for other in self.history.operations))
 
     def _has_concurrent_build(self, build):
-        """A former primary's builder moves to the successor, which has a builder of its own."""
-        return any(other.node != build.node and other.sqlstate != "42P07"
+        """A former primary's builder moves to the successor, which has a builder of its own.
+
+        One that got 42P07 has created no index, but it has dropped the previous one.
+        """
+        return any(other.node != build.node
+                   and (other.sqlstate != "42P07" or build.sqlstate == "42704")
                    and other.start_time < build.end_time and build.start_time < other.end_time
                    for other in self.history.select(IndexBuild))
 

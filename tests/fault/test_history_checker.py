@@ -55,9 +55,10 @@ def build_undone_creation(surviving_nodes):
             Listing(slots=["search"], start_time=61)]
 
 
-def build_index_builds(second_start_time):
-    return [IndexBuild(outcome=ERROR, sqlstate="42P07", start_time=50, end_time=52),
-            IndexBuild(node=1, start_time=second_start_time, end_time=60)]
+def build_index_builds(second_start_time, sqlstate="42P07", second_sqlstate=None):
+    second_result = {"outcome": ERROR, "sqlstate": second_sqlstate} if second_sqlstate else {}
+    return [IndexBuild(outcome=ERROR, sqlstate=sqlstate, start_time=50, end_time=52),
+            IndexBuild(node=1, start_time=second_start_time, end_time=60, **second_result)]
 
 
 def build_delivery(number):
@@ -156,6 +157,8 @@ def test_correct_history_passes_after_a_round_trip(tmp_path):
      [build_transfer(5, **LOST_TRANSACTION), build_fault("duplication:all")]),
     ("clear errors", "55000", [Creation(slot="search", outcome=ERROR, sqlstate="55000")]),
     ("clear errors", "42P07", build_index_builds(53)),
+    ("clear errors", "42704", build_index_builds(53, "42704")),
+    ("clear errors", "42P07", build_index_builds(51, second_sqlstate="42P07")),
     ("clear errors", "58030",
      [build_failed_read("58030", node=None), build_fault("failed_sync:standby")]),
     ("clear errors", "XX001",
@@ -187,6 +190,7 @@ def test_violation_is_detected(guarantee, description, operations):
      LevelCheck(end_time=52, checkpoint_count=3, level="replica")],
     [ZoneConfinement(zone="a", start_time=21.5, end_time=31.5)],
     build_index_builds(51),
+    build_index_builds(51, "42704", "42P07"),
     build_undone_creation([1]),
 ])
 def test_outcome_with_a_cause_is_accepted(operations):
