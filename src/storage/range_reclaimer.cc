@@ -7,6 +7,7 @@
 #include "common/log.h"
 #include "storage/file_unlinking.h"
 #include "storage/rocksdb_adapter.h"
+#include "storage/tombstone_collector.h"
 #include "storage/write_pacer.h"
 
 namespace walshift::storage {
@@ -20,9 +21,13 @@ constexpr Duration kSnapshotPollInterval = 200ms;
 constexpr std::string_view kRangesKey("\0", 1);
 
 RangeReclaimer::RangeReclaimer(rocksdb::DB& database, WritePacer& pacer, size_t scale_divisor)
-    : database_(database), pacer_(pacer), min_size_(kMinReclaimedSize / scale_divisor) {
+    : database_(database),
+      pacer_(pacer),
+      min_size_(kMinReclaimedSize / scale_divisor),
+      marks_ranges_(get_range_marking_flag(database)) {
   std::string value;
   if (!read_stored_value(database, nullptr, kRangesKey, value)) {
+    marks_ranges_ = true;
     return;
   }
   const LockGuard guard(mutex_);
@@ -82,6 +87,7 @@ void RangeReclaimer::add_ranges(std::span<const KeyRange> ranges, Sequence seque
 }
 
 void RangeReclaimer::start_worker() {
+  marks_ranges_ = erasures_.empty();
   if (is_worker_running_ || erasures_.empty()) {
     return;
   }
@@ -150,6 +156,7 @@ bool RangeReclaimer::run_step() {
   }
   lock.lock();
   erasures_.erase(erasure);
+  marks_ranges_ = erasures_.empty();
   has_unsaved_removal_ = true;
   return true;
 }

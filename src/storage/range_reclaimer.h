@@ -58,6 +58,8 @@ class RangeReclaimer {
   rocksdb::DB& database_;
   WritePacer& pacer_;
   const uint64_t min_size_;
+  // Set while erasures_ is empty. Compactions then free the small ranges, and read no large one.
+  std::atomic<bool>& marks_ranges_;
   std::atomic<bool> is_stopping_ = false;
   Mutex mutex_;
   // Only the worker changes or removes an element.

@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "common/crypto.h"
 #include "runtime/event_loop.h"
 #include "storage/batch.h"
 #include "storage/chunk_source.h"
@@ -176,6 +177,41 @@ TEST(TombstoneCollectorTest, PurgedRowsLeaveTheFilesWithoutFurtherWrites) {
     store.flush();
   }
   EXPECT_TRUE(wait_until([&] { return store.estimate_size(make_prefix_range("k")) < 1000; }));
+}
+
+// Each table is too small for the RangeReclaimer, and no later one overlaps it.
+TEST(TombstoneCollectorTest, SmallErasedRangesDoNotAccumulate) {
+  const TemporaryDirectory directory;
+  Store store({.directory = directory.get_path(), .scale_divisor = 64, .scales_rates = false});
+  const auto write_table = [&](char table, int number) {
+    Batch batch;
+    for (int row = 0; row < 1000; ++row) {
+      batch.add_mutation({MutationType::kPut, 1, fmt::format("{}{:03}.{:03}", table, number, row),
+                          generate_random_bytes(200)});
+    }
+    store.write_batch(batch, 1);
+    store.flush();
+  };
+  constexpr int kTableCount = 200;
+  for (int number = 0; number < kTableCount; ++number) {
+    write_table('a', number);
+  }
+  const KeyRange range = make_prefix_range("a");
+  const uint64_t size = store.estimate_size(range);
+  Batch batch;
+  for (int number = 0; number < kTableCount; ++number) {
+    batch.erase_range(make_prefix_range(fmt::format("a{:03}", number)));
+  }
+  store.write_batch(batch, 1);
+  // Only level 0 gets further writes.
+  EXPECT_TRUE(wait_until([&] {
+    Batch update;
+    update.add_mutation({MutationType::kPut, 1, "A"});
+    update.add_mutation({MutationType::kPut, 1, "b"});
+    store.write_batch(update, 1);
+    store.flush();
+    return store.estimate_size(range) < size / 10;
+  }));
 }
 
 INSTANTIATE_TEST_SUITE_P(BothDirections, TombstoneTest,
