@@ -21,6 +21,7 @@ from harness.system import run_command
 from tests.clients.programs import DIRECTORY
 from tests.integration.slot_support import capture_sql_state
 
+CAN_USE_PUBLIC = "SELECT has_schema_privilege('clerk', 'public', 'USAGE')"
 LIST_RELATIONS = "SELECT oid::regclass::text FROM pg_class WHERE oid >= 16384 AND relkind = ANY(%s)"
 
 
@@ -123,6 +124,7 @@ def test_dump_restores_into_postgresql(source, target, postgres, run_tool, get_d
     else:
         run_tool("pg_restore", "--exit-on-error", "--jobs=4", "--dbname", target.dsn, path)
     assert read_rows(target) == read_rows(node)
+    assert target.fetch_value(CAN_USE_PUBLIC)
     if uses_standby:  # It shows the table as logged, so that pg_dump includes the rows.
         target.execute("ALTER TABLE scratch SET UNLOGGED")
     assert dump_definitions(run_tool, target) == expected_definitions
@@ -138,6 +140,7 @@ def test_dump_restores_into_walshift(source, node, run_tool, get_dump_port, tmp_
     node.execute("CREATE ROLE clerk")
     run_tool("psql", "-qX", "--set=ON_ERROR_STOP=1", "--file", tmp_path / "dump", node.dsn)
     assert read_rows(node) == read_rows(primary)
+    assert node.fetch_value(CAN_USE_PUBLIC)
     assert read_sequences(node) == read_sequences(primary)
 
 

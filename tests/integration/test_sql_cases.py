@@ -32,7 +32,7 @@ def test_call_whose_result_could_differ_from_postgresql_is_refused(connection):
         "to_date('2024/01/02', 'YYYY-MM-DD')", "exp(1000.0)", "2.0 ^ 1000",
         "log('NaN'::numeric)",
         "exp(-1e-8)", "to_char(0, 'FM9,.9')", "(1, 2) = (SELECT 1, 2)",
-        "* FROM unnest(ARRAY[ROW(1, 2)])",
+        "* FROM unnest(ARRAY[ROW(1, 2)])", "int4range(1, 2)", "lo_creat(-1)",
     ]:
         outcome = read_outcome(connection, f"SELECT {expression}".encode())
         assert outcome == {"sql_state": b"0A000"}, expression

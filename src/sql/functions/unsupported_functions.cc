@@ -5,7 +5,8 @@
 namespace walshift::sql {
 namespace {
 
-// From the chapter "Functions and Operators" of PostgreSQL 18's manual. Spaces enclose each name.
+// From the chapter "Functions and Operators" of PostgreSQL 18's manual, followed by the range
+// constructors and the functions of large objects. Spaces enclose each name.
 constexpr std::string_view kUnsupportedFunctionNames =
     " abbrev aclexplode acosd acosh any_value area array_reverse array_sample "
     "array_shuffle array_sort array_to_tsvector asind asinh atan2d atand atanh bit_count "
@@ -78,7 +79,9 @@ constexpr std::string_view kUnsupportedFunctionNames =
     "unicode_assigned unicode_version unistr upper_inc upper_inf uuid_extract_timestamp "
     "uuid_extract_version uuidv4 uuidv7 websearch_to_tsquery width width_bucket "
     "xml_is_well_formed xml_is_well_formed_content xml_is_well_formed_document xmlagg xmlcomment "
-    "xmlexists xmltext xpath xpath_exists ";
+    "xmlexists xmltext xpath xpath_exists "
+    "daterange int4range int8range numrange tsrange tstzrange "
+    "lo_creat lo_create lo_export lo_from_bytea lo_get lo_import lo_open lo_put lo_unlink ";
 
 }  // namespace
 

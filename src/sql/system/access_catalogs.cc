@@ -232,6 +232,10 @@ void add_inquiry_function(FunctionRegistry& registry, const std::string& name, O
 }  // namespace
 
 Value make_grant_list(const Catalog& catalog, Oid object_oid) {
+  // NULL would mean that PUBLIC has no privilege on a schema, and a dump would revoke USAGE.
+  if (object_oid == catalog::kPublicSchemaOid) {
+    return Cell(format_grants(catalog, describe_object(catalog, object_oid).access)).value;
+  }
   const catalog::ObjectAccess* access = catalog.find_access(object_oid);
   return access != nullptr ? Cell(format_grants(catalog, *access)).value : Value();
 }
