@@ -84,7 +84,8 @@ The files `bug-*.md` analyze [open bugs](../docs/known-issues.md), and [bugs/](b
 
 [operations](operations.md), [fleet](fleet.md), [fleet-administration](fleet-administration.md),
 [operator-mistakes](operator-mistakes.md), [time-accounting](time-accounting.md),
-[application-frameworks](application-frameworks.md), [debezium](debezium.md), [ctid-ranges](ctid-ranges.md)
+[application-frameworks](application-frameworks.md), [application-schemas](application-schemas.md),
+[debezium](debezium.md), [ctid-ranges](ctid-ranges.md)
 
 ## CPU time and builds
 

@@ -9,6 +9,7 @@ servers. The causes are from their reading.
 | `SELECT nextval('s'), nextval('s') ... ORDER BY 1` makes two calls for each row, not one | Not examined |
 | A check or index with `AT TIME ZONE 'MSK'` can be created, but each insert gets 22023 | Stored expressions know only abbreviations with a fixed offset |
 | A volatile aggregate in `BETWEEN`, repeated in the `ORDER BY` of `SELECT DISTINCT`, gets 42P10 | Not examined |
+| A field of a whole-row column of a recursive query gets 42809 | Not examined |
 | Two generated joins get 22012, where PostgreSQL and 0.2.0 return no rows | Not examined |
 
 A stored expression can now name its table's schema. A definition with `MSK` gets 0A000: resolving it instead would

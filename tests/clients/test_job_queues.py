@@ -1,14 +1,12 @@
 """Unmodified job queues install themselves and run each job once, through a switchover."""
 
 import subprocess
-from types import SimpleNamespace
 
 import pytest
-from psycopg.conninfo import conninfo_to_dict
 
 from harness.gateway import start_gateway
 from harness.system import wait_until
-from tests.clients.programs import DIRECTORY, make_url
+from tests.clients.programs import DIRECTORY, get_address, make_url
 
 JOB_COUNT = 20
 OPEN_JOB_QUERIES = {
@@ -20,8 +18,7 @@ OPEN_JOB_QUERIES = {
 @pytest.mark.parametrize("queue", OPEN_JOB_QUERIES)
 def test_queue_runs_jobs_through_a_switchover(shared_cluster, queue):
     with start_gateway(shared_cluster) as gateway, subprocess.Popen(
-            ["node", DIRECTORY / "run_job_queue.js", queue,
-             make_url(SimpleNamespace(**conninfo_to_dict(gateway.dsn)))],
+            ["node", DIRECTORY / "run_job_queue.js", queue, make_url(get_address(gateway))],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         for added_count in (JOB_COUNT, 2 * JOB_COUNT):
             if added_count > JOB_COUNT:

@@ -7,7 +7,8 @@ import sqlalchemy as sa
 from sqlalchemy import orm
 from sqlalchemy.dialects import postgresql
 
-from tests.clients.programs import make_url
+from harness.gateway import start_gateway
+from tests.clients.programs import get_address, make_url
 
 Base = orm.declarative_base()
 
@@ -79,13 +80,20 @@ def run_orm_queries(engine):
 
 
 @pytest.mark.filterwarnings("ignore:Skipped unsupported reflection of expression-based index")
-def test_model_behaves_as_on_postgres(shared_node, postgres):
+def test_model_behaves_as_on_postgres_through_a_switchover(cluster, postgres):
     results = []
-    for server in postgres, shared_node:
-        engine = sa.create_engine(make_url(server), poolclass=sa.pool.NullPool)
-        Base.metadata.create_all(engine)
-        results.append(reflect_schema(engine) + run_orm_queries(engine))
-        Base.metadata.drop_all(engine)
-        assert reflect_schema(engine) == [[]]
+    with start_gateway(cluster) as gateway:
+        for server in postgres, get_address(gateway):
+            engine = sa.create_engine(make_url(server))
+            Base.metadata.create_all(engine)
+            result = reflect_schema(engine) + run_orm_queries(engine)
+            if server is not postgres:
+                cluster.switch_primary(cluster.get_standbys()[0])
+            with engine.begin() as pooled_connection:
+                pooled_connection.execute(sa.text("TRUNCATE customers RESTART IDENTITY CASCADE"))
+            results.append(result + run_orm_queries(engine))
+            Base.metadata.drop_all(engine)
+            assert reflect_schema(engine) == [[]]
+            engine.dispose()
     for expected, actual in zip(*results, strict=True):
         assert actual == expected

@@ -36,6 +36,9 @@ CASES = {
     "small-sql-differences/distinct-between": (
         "SELECT", "SELECT DISTINCT sum(random()) BETWEEN 1 AND 2 FROM parents"
         " ORDER BY sum(random()) BETWEEN 1 AND 2", SUCCESS, "42P10"),
+    "small-sql-differences/recursive-row": (
+        "SELECT", "WITH RECURSIVE q AS (SELECT p FROM parents p UNION ALL SELECT n FROM q"
+        " JOIN parents n ON n.id = (q.p).id + 1) SELECT (q.p).id FROM q", SUCCESS, "42809"),
 }
 
 

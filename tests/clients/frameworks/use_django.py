@@ -1,6 +1,7 @@
 """Migrates, inspects, queries, dumps and loads with Django. Prints what it sees.
 
-Run it in an empty directory, where it creates the application.
+Run it in an empty directory, where it creates the application. The stage `serve` queries
+once for each line of input, and then prints that line.
 """
 
 import os
@@ -83,8 +84,14 @@ def main():
     call_command("migrate")
     if stage == "create":
         return
-    call_command("inspectdb")
     from shop.models import Customer, Order
+    if stage == "serve":
+        for line in sys.stdin:
+            run_queries(Customer.objects, Order.objects)
+            call_command("flush", interactive=False)  # Sequences skip values at a switchover.
+            print(line, end="", flush=True)
+        return
+    call_command("inspectdb")
     with connection.cursor() as cursor:
         constraints = connection.introspection.get_constraints(cursor, "shop_order")
     # PostgreSQL lists NOT NULL constraints only since version 18.
