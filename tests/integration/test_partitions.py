@@ -76,6 +76,23 @@ def test_writer_obeys_the_change_that_it_has_waited_for(node, first, second, sta
     assert [row_id for row_id, _ in list_locations(node)] == ids
 
 
+@pytest.mark.parametrize("is_reservable", [False, True])
+@pytest.mark.parametrize("change", [
+    "ALTER TABLE orders ATTACH PARTITION loaded FOR VALUES FROM (4) TO (5);"
+    "CREATE TABLE orders_3 PARTITION OF orders FOR VALUES FROM (3) TO (4)",
+    "ALTER TABLE orders DETACH PARTITION orders_2;"
+    "ALTER TABLE orders ATTACH PARTITION orders_2 FOR VALUES FROM (2) TO (4)"],
+    ids=["split", "merge"])
+def test_writer_skips_no_row_that_left_a_detached_partition(node, change, is_reservable):
+    node.execute(f"""ALTER TABLE orders ATTACH PARTITION loaded FOR VALUES FROM (3) TO (5);
+                     ALTER TABLE orders ALTER total SET (reservable = {is_reservable})""")
+    first = f"""ALTER TABLE orders DETACH PARTITION loaded;
+                CREATE TEMP TABLE moved AS TABLE loaded; DELETE FROM loaded;
+                {change}; INSERT INTO orders TABLE moved"""
+    second = "UPDATE orders SET total = total + 1 WHERE id = 3"
+    assert run_after_commit(node, first, second) == "40001"
+
+
 def test_move_of_a_spilled_transaction_fails_a_waiting_update(node):
     first = ("UPDATE orders SET month = 2; "
              "INSERT INTO loaded SELECT n, 3 FROM generate_series(4, 200000) n")

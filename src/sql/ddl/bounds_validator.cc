@@ -151,7 +151,8 @@ void BoundsValidator::finish_validation() {
                            transaction::WaitPolicy::kWaitIntermittently);
     // A writer under REPEATABLE READ, whose snapshot has the wider bounds, then fails.
     Table table = *context_.get_catalog().find_table(oid);
-    ++table.partition_bound->revision;
+    // A counter would repeat its values after DETACH and ATTACH.
+    table.partition_bound->revision = context_.allocate_oid();
     context_.put_object(std::move(table));
   }
   for (const Leaf& leaf : leaves_) {

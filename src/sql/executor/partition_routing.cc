@@ -26,6 +26,10 @@ uint64_t hash_value(const types::Value& value, Oid type) {
   return compute_jenkins_hash({reinterpret_cast<const char*>(&folded), sizeof(folded)}, kSeed);
 }
 
+bool has_same_bounds(const PartitionNode& leaf, const PartitionNode& old_leaf) {
+  return leaf.table->partition_bound->revision == old_leaf.table->partition_bound->revision;
+}
+
 // The rows of a partition that has left the tree can have been inserted into such a partition.
 bool can_have_received_rows(const PartitionTree& tree, const PartitionTree& old_tree) {
   return std::ranges::any_of(tree.get_leaves(), [&](const PartitionNode* leaf) {
@@ -34,7 +38,8 @@ bool can_have_received_rows(const PartitionTree& tree, const PartitionTree& old_
         return true;
       }
     }
-    return old_tree.find_leaf(leaf->table->storage_id) == nullptr;
+    const PartitionNode* old_leaf = old_tree.find_leaf(leaf->table->storage_id);
+    return old_leaf == nullptr || !has_same_bounds(*leaf, *old_leaf);
   });
 }
 
@@ -182,8 +187,7 @@ const PartitionNode* PartitionLocker::lock_scanned_leaf(std::string_view row_key
 
 void PartitionLocker::check_bounds_unchanged(const PartitionNode& leaf) const {
   const PartitionNode* planned_leaf = partitions_.tree->find_node(leaf.table->oid);
-  if (planned_leaf == nullptr ||
-      planned_leaf->table->partition_bound->revision != leaf.table->partition_bound->revision) {
+  if (planned_leaf == nullptr || !has_same_bounds(leaf, *planned_leaf)) {
     throw_concurrent_partition_change(*partitions_.tree->get_root().table);
   }
 }
