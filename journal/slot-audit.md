@@ -47,6 +47,18 @@ own state cannot tell them apart under a sort, so a portal that has consumed fet
 | Different column lists; a table published during a write | Both asserted what PostgreSQL does not do. Their replacements compare with PostgreSQL. |
 | The stream checker | Only the tolerance of `now()` grows, by the measured offset of the wall clock. |
 
+## A later attempt from outside
+
+Another model, which wrote none of these four designs, tested them against the manual with scripts that were not kept.
+It found no loss or leak.
+
+| Design | Attempt |
+|---|---|
+| [Published values](published-values.md) | 12 seeds of 400 steps: three open writers of inserts, changes of two publications' column lists and filters, and other slots' creations. Two slots delivered exactly the values that a model of the rules selected. |
+| [Consuming calls](slot-consumption.md) | 462 nestings of 21 query forms. 103 got 0A000, and after each of the 462 every change was in the result or still in the slot. |
+| [Lock rechecks](lock-recheck.md) | 243 pairs of conflicting decrements in nine forms. 18 got 40001, and no update was lost or passed its condition wrongly. |
+| [LSN jumps](lsn-jumps.md) | Eight restores from a random tree of backups. All 150 uses of another branch's LSN were refused, and each ancestor's LSN was accepted. |
+
 ## Details of the implementation
 
 Confirmations are WAL records themselves. Once a consumer has confirmed a keepalive, its slot advances over

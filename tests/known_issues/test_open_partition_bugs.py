@@ -34,9 +34,17 @@ def count_switches_after_a_cancelled_creation(primary, standby):
     return count_switches() - initial_count
 
 
+def count_slots_of_a_standby_that_is_cut_off(primary, standby):
+    with (contextlib.closing(standby.connect(options="-c statement_timeout=3s")) as session,
+          drop_packets([(standby, primary), (primary, standby)])):  # Trigger.
+        return int(capture_sql_state(session, CREATE_SLOT, ["orders"]) == SUCCESS)
+
+
 @pytest.mark.parametrize("scenario, expected, known_failure", [
     pytest.param(count_switches_after_a_cancelled_creation, 0, 1,
-                 marks=mark_open_bug("late-return-to-lean-mode", is_race=True))])
+                 marks=mark_open_bug("late-return-to-lean-mode", is_race=True)),
+    pytest.param(count_slots_of_a_standby_that_is_cut_off, 1, 0,
+                 marks=mark_open_bug("cut-off-standby-cannot-change-slots"))])
 def test_slots_behind_a_partition(walshift_binary, scenario, expected, known_failure):
     result = run_command(sys.executable, "-m", f"tests.known_issues.{Path(__file__).stem}",
                          scenario.__name__, walshift_binary, cwd=REPOSITORY)
