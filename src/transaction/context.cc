@@ -21,7 +21,7 @@ void TransactionContext::discard_loads() {
   for (; !loaded_ids_.empty(); loaded_ids_.pop_back()) {
     std::ignore = database_.get_wal().append(
         wal::RecordType::kLoad, encode_load_record({LoadStep::kDiscard, loaded_ids_.back()}),
-        options_.term);
+        options_.term, {.needs_free_space = false});
   }
 }
 

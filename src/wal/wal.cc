@@ -165,7 +165,8 @@ AppendResult Wal::append(RecordType type, std::string_view payload, Term term,
   if (open_term_ == 0 || term != open_term_) {
     return {AppendStatus::kWrongTerm};
   }
-  if (is_out_of_space() && !is_control_record(type) && !is_chunked_end(type)) [[unlikely]] {
+  if (is_out_of_space() && condition.needs_free_space && !is_control_record(type) &&
+      !is_chunked_end(type)) [[unlikely]] {
     throw Error(sql_state::kDiskFull, "cannot write WAL: the disk of \"{}\" is full",
                 directory_.native())
         .with_hint("Free disk space; writes then resume without a restart.");

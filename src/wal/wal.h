@@ -42,6 +42,7 @@ enum class AppendStatus {
 struct AppendCondition {
   const std::atomic<uint64_t>* counter = nullptr;
   uint64_t expected_count = 0;
+  bool needs_free_space = true;  // False for a short record that frees disk space.
 };
 
 struct AppendResult {

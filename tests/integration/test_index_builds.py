@@ -230,7 +230,7 @@ def test_transaction_uses_the_index_that_it_has_loaded(node, own_write):
     check_index(node)
 
 
-@pytest.mark.parametrize("ending", ["ROLLBACK", "crash"])
+@pytest.mark.parametrize("ending", ["ROLLBACK", "crash", "full_disk"])
 def test_load_of_an_aborted_transaction_is_erased(start_cluster, ending):
     [node] = start_cluster(1, SETTINGS).nodes
     create_items(node, 2000)
@@ -242,6 +242,11 @@ def test_load_of_an_aborted_transaction_is_erased(start_cluster, ending):
         if ending == "crash":
             node.kill()
             node.start()
+        elif ending == "full_disk":
+            with hold_injection_point(node, "disk_full"):
+                wait_until(lambda: capture_sql_state(node, "NOTIFY probe") == "53100",
+                           "the refusal of writes")
+                assert capture_sql_state(connection, "COMMIT") == "53100"
         else:
             connection.execute(ending)
     wait_until(lambda: get_storage_size(node) < 4 << 20, "the removal of the files")
