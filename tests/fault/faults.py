@@ -443,13 +443,20 @@ def interrupt_election(trial, targets):
         yield
 
 
+def cancel_request(connection):
+    with contextlib.closing(connection), contextlib.suppress(psycopg.OperationalError):
+        connection.cancel()
+
+
 @contextlib.contextmanager
 def interrupt_switchover(trial, targets):
     primary = wait_for_roles(trial.nodes)[0]
-    with contextlib.closing(psycopg.connect(targets[0].dsn)) as connection:
-        connection.pgconn.send_query(b"SELECT pg_promote()")
-        with inject_second_fault(trial, [primary, *targets], 0.02):
-            yield
+    connection = psycopg.connect(targets[0].dsn)
+    # A cold standby delays its promotion for up to 30 s, which would compete with a later one.
+    trial.recovery_callbacks.append(functools.partial(cancel_request, connection))
+    connection.pgconn.send_query(b"SELECT pg_promote()")
+    with inject_second_fault(trial, [primary, *targets], 0.02):
+        yield
 
 
 @contextlib.contextmanager

@@ -44,6 +44,7 @@ class Trial:
         self.random = random.Random(seed)
         # No fault ends their processes.
         self.long_lived_nodes = []
+        self.recovery_callbacks = []  # They run once the clients have resumed after a fault.
         self._seeds = random.Random(seed)
         self._processes = [node.process for node in nodes]
 
@@ -80,6 +81,8 @@ class Trial:
                                  if node.process in self._processes]
         self._processes = [node.process for node in self.nodes]
         self.workload.history.append(fault)
+        while self.recovery_callbacks:
+            self.recovery_callbacks.pop()()
         return fault
 
     def wait_until(self, condition, description, timeout=60):
