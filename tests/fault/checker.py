@@ -340,10 +340,18 @@ class Checker:
         """A relayed session runs on the fault's target only if that is or becomes the primary."""
         if operation.node in fault.nodes:
             return True
-        return operation.node is None and (fault.name.endswith(":primary") or any(
-            other.is_on_primary and other.node in fault.nodes and other.end_time > fault.start_time
-            and other.start_time < operation.end_time + FAILOVER_SECONDS
-            for other in self.history.operations))
+        primary_operations = (
+            other for other in self.history.operations
+            if other.is_on_primary and other.node in fault.nodes
+            and other.end_time > fault.start_time
+            and other.start_time < operation.end_time + FAILOVER_SECONDS)
+        if operation.node is None:
+            return fault.name.endswith(":primary") or any(primary_operations)
+        # A former primary relays its sessions too.
+        return operation.is_on_primary and self._is_disrupted(operation) and any(
+            other.start_time > fault.start_time
+            and other.end_time > operation.start_time - FAILOVER_SECONDS
+            for other in primary_operations)
 
     def _has_concurrent_build(self, build):
         """A former primary's builder moves to the successor, which has a builder of its own.
