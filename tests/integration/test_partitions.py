@@ -93,6 +93,14 @@ def test_writer_skips_no_row_that_left_a_detached_partition(node, change, is_res
     assert run_after_commit(node, first, second) == "40001"
 
 
+def test_update_by_key_skips_no_row_that_returned_to_a_detached_partition(node):
+    first = """ALTER TABLE orders DETACH PARTITION orders_2; DELETE FROM orders_2;
+               ALTER TABLE orders ATTACH PARTITION orders_2 FOR VALUES FROM (2) TO (4);
+               INSERT INTO orders VALUES (2, 2, 0)"""
+    second = "UPDATE orders SET total = 1 WHERE id = 2 AND month = 2"
+    assert run_after_commit(node, first, second) == "40001"
+
+
 def test_move_of_a_spilled_transaction_fails_a_waiting_update(node):
     first = ("UPDATE orders SET month = 2; "
              "INSERT INTO loaded SELECT n, 3 FROM generate_series(4, 200000) n")

@@ -53,8 +53,8 @@ class PartitionLocker {
   // left the table since. Throws 40001 if they can be elsewhere in it.
   const catalog::PartitionNode* lock_scanned_leaf(std::string_view row_key);
 
-  // Call it if the scanned row of that `leaf` has been deleted. Throws 40001 if the leaf has passed
-  // some of its keys on to a new partition, which can have received the row.
+  // Call it if the row to lock in `leaf` has been deleted. Throws 40001 if the bounds of the leaf
+  // have changed, because that change can have inserted the row again, here or in another leaf.
   void check_bounds_unchanged(const catalog::PartitionNode& leaf) const;
 
   // Locks and returns all leaves, including those that were added since the statement began.

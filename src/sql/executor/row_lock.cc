@@ -86,6 +86,9 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
   std::optional<LockedRow> row = execution.get_transaction().get_row_locker().lock_scanned_row(
       table, *key, item->wait_policy, item->lock_mode);
   counter.count_scan();
+  if (!row && leaf != nullptr && item->wait_policy != transaction::WaitPolicy::kSkip) {
+    locker.check_bounds_unchanged(*leaf);
+  }
   if (!row || row->is_written_by_statement) {
     EnclosingWrite::check_skipped_row(execution.get_session(), *key);
     co_return;
