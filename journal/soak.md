@@ -105,3 +105,16 @@ WAL or 64 MiB of other files. It does not detect memory that a session frees whe
 On 4403c5f, beside a load average of 50-190, the soak passed 24 rounds, and failed in the 25th, after 69 minutes and 419 faults. A large
 transaction got 53100 during `abandoned_slot`. The refusal was right, but its message did not name the large transaction, which the checker
 requires; it now does. No other promise was violated. The run ended before the resources were compared.
+
+## Later runs
+
+Each had the default limits and a release build. The last two had four cores of their own, beside a load average of up to 150.
+
+| Commit | Minutes | Result |
+|---|---|---|
+| Between 894c450 and 03c5dee | 51 | A large transaction got 53100 as a standby began to reseed, with 885,044 usable bytes of 1 GB. The logs were lost. The [ledger](disk-ledger.md#shortages-that-were-none) no longer refuses for such a node. |
+| 2bb90a3 | 13 | The checker found no cause for a 42704 of an index build. After a switchover, a second builder had dropped the index, and then got 42P07 itself, for which the checker disregarded it. It now accepts that pair. |
+
+The second run also showed why 1 GB had not sufficed. A node's idle files other than WAL had 33, 51, 67 and 79 MiB after
+its four rounds, because [small dropped tables](tombstones.md#small-dropped-tables) were never freed. At that rate, a
+quarantine and a seed would each have had about 300 MiB of them after 51 minutes. I had first blamed only the seed's reservation.

@@ -65,3 +65,18 @@ at a load average of about 100.
 | Table files then, of 461 MB | 393 MB | 175 MB |
 
 Tombstones in the memtable, or under half of a file in level 0, still wait for ordinary compaction.
+
+## Small dropped tables
+
+An erased range under 16 MiB was left to ordinary compactions. But storage ids are not reused, so nothing overlaps
+such a range again, and table files of the [soak](soak.md)'s first round were still there in its fifth. RocksDB 7.8 prefers the
+files that overlap least of the next level, which a range tombstone over real rows does not.
+
+The collector now also marks a file that has a range tombstone. Idle files after the first three rounds went from 33, 51 and 67 MiB to
+32, 32 and 30 MiB. The cost in compactions under other loads was not measured.
+
+| Rejected, without building it | Why |
+|---|---|
+| Reclaiming every range | Each `TRUNCATE` would compact level 0 and the base level. For the same reason, files in level 0 get no mark. |
+| Reclaiming small ranges once they add up | The stored list would grow, and each range would still be one such compaction |
+| Marking at all times | Under an old snapshot, it would rewrite a large dropped table that is about to be unlinked. So no range is marked while the reclaimer has one. |
