@@ -289,10 +289,11 @@ class FleetCluster(Cluster):
 
 
 @contextlib.contextmanager
-def start_walshift(binary: Path, settings: Mapping[str, object] | None = None) -> Iterator[Cluster]:
+def start_walshift(binary: Path, settings: Mapping[str, object] | None = None,
+                   zones: Sequence[str] = ()) -> Iterator[Cluster]:
     """Runs four nodes on free ports in a temporary directory. Raises CommandError on an abort."""
     with create_directory("walshift-") as directory, reserve_ports() as port:
-        cluster = Cluster(binary.resolve(), directory, port, settings=settings)
+        cluster = Cluster(binary.resolve(), directory, port, settings=settings, zones=zones)
         try:
             with cluster:
                 yield cluster

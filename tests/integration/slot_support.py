@@ -15,6 +15,7 @@ from psycopg2.extras import LogicalReplicationConnection
 from harness.system import wait_until
 
 USE_FULL_COUNTS = "WALSHIFT_FULL_COUNTS" in os.environ
+ZONES = "a", "a", "b", "c"
 SUCCESS = "00000"
 CREATE_TABLE = "CREATE TABLE items (id int PRIMARY KEY)"
 CREATE_SLOT = "SELECT lsn FROM pg_create_logical_replication_slot(%s, 'test_decoding')"
@@ -193,3 +194,13 @@ class Writers(WriterThreads):
             last_numbers[writer] = number
             expected.discard((writer, number))
         assert not expected, f"slot {name} lacks acknowledged transactions"
+
+    def check_backfill(self, target, consumer):
+        """Checks that a StrictConsumer gets every acknowledged row, and none too often."""
+        expected = {(str(writer), str(number)) for writer, number in list(self._acknowledged)}
+        state_query = "SELECT backfill_state FROM walshift_slots WHERE slot_name = %s"
+        while target.execute(state_query, [consumer.slot_name]).fetchone() != ("done",):
+            consumer.poll(target)
+        consumer.poll(target)
+        row_counts = collections.Counter(consumer.list_rows("events", ["writer", "number"]))
+        assert expected <= row_counts.keys() and set(row_counts.values()) == {2}

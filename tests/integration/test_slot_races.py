@@ -1,6 +1,6 @@
 """Creations that race with cancellations, off records and promotions, under write load.
 
-tests/run_switch_races runs the full counts.
+tests/run_switch_races runs the full counts, in zones and with backfills.
 """
 
 import contextlib
@@ -15,16 +15,22 @@ from psycopg.pq import DiagnosticField
 
 from harness.system import wait_until
 from tests.integration.slot_support import (CREATE_SLOT, DROP_SLOT, PEEK_CHANGES, SUCCESS,
-                                            USE_FULL_COUNTS, Writers, both_scopes,
+                                            USE_FULL_COUNTS, ZONES, Writers, both_scopes,
                                             capture_sql_state, check_lean_mode_and_wal_removal,
                                             connect_with_scope, create_slot, drop_all_slots,
                                             get_slot_column, hold_injection_point, list_slots)
+from tests.integration.strict_consumer import StrictConsumer
 
-ROUND_COUNT = 100 if USE_FULL_COUNTS else 1
+ROUND_COUNT = int(os.environ.get("WALSHIFT_ROUND_COUNT", "100")) if USE_FULL_COUNTS else 1
 STANDBY_EVENTS = ["off", "off_then_on", "promotion", "other_promotion"]
 ACTIVATION_POINTS = [f"activation_before_{step}" for step in ("flag", "barrier", "record")]
 DEACTIVATION_POINTS = [f"deactivation_before_{step}" for step in ("record", "barrier", "flag")]
 CREATION_POINTS = [*ACTIVATION_POINTS, "replay_before_status", "creation_before_persist"]
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(zones=ZONES if USE_FULL_COUNTS else ())
 
 
 @pytest.fixture
@@ -38,10 +44,13 @@ def writers(cluster):
 class Creation:
     """A session that creates one slot on another thread."""
 
-    def __init__(self, node, scope, name):
+    def __init__(self, node, scope, index):
         self.node = node
-        self.name = name
+        self.name = f"slot_{index}"
         self.connection = connect_with_scope(node, scope)
+        self.has_backfill = USE_FULL_COUNTS and scope == "cluster" and index % 10 == 1
+        if self.has_backfill:
+            self.connection.execute("SET logical_slot_backfill = on")
 
     def start_request(self, executor, writers):
         def run_request():
@@ -58,8 +67,7 @@ class Creation:
 
 @contextlib.contextmanager
 def open_creations(nodes, scope, count):
-    creations = [Creation(nodes[index % len(nodes)], scope, f"slot_{index}")
-                 for index in range(count)]
+    creations = [Creation(nodes[index % len(nodes)], scope, index) for index in range(count)]
     with ThreadPoolExecutor(count) as executor:
         yield executor, creations
     for creation in creations:
@@ -72,7 +80,9 @@ def check_outcomes(cluster, writers, creations):
     cluster.wait_for_replay()
     slot_names = {node: list_slots(node) for node in cluster.nodes}
     for creation, state in zip(creations, states):
-        if state == SUCCESS:
+        if state == SUCCESS and creation.has_backfill:
+            writers.check_backfill(creation.connection, StrictConsumer(creation.name))
+        elif state == SUCCESS:
             writers.check_slot(creation.connection, creation.name, creation.position)
         else:
             assert creation.name not in slot_names[creation.node]
