@@ -17,6 +17,10 @@ namespace {
 
 constexpr Duration kSpaceRetryInterval = 100ms;
 
+// A compaction that drops all its keys writes a table file without any, which is smaller than this.
+// RocksDB 7.8 aborts the process if that write fails.
+constexpr uint64_t kMaxEmptyTableSize = 4096;
+
 std::atomic<bool> is_waiting_enabled = true;
 thread_local bool is_next_file_compaction_output = false;
 thread_local bool is_next_file_ahead_of_wal = false;
@@ -85,7 +89,8 @@ class RetryingFile final : public rocksdb::FSWritableFileOwnerWrapper {
     const auto write_bytes = [&] {
       return target()->PositionedAppend(bytes, size_, options, context);
     };
-    rocksdb::IOStatus status = retry_while_disk_full(should_wait_, write_bytes);
+    rocksdb::IOStatus status = retry_while_disk_full(
+        should_wait_ || size_ + bytes.size() <= kMaxEmptyTableSize, write_bytes);
     size_ += status.ok() ? bytes.size() : 0;
     CompactionReserver::record_write(bytes.size());
     return status;
