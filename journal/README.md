@@ -109,6 +109,7 @@ The files `bug-*.md` analyze [open bugs](../docs/known-issues.md), and [bugs/](b
 [core-review](core-review.md), [data-loss-review](data-loss-review.md), [design-review-core](design-review-core.md),
 [design-review-sql](design-review-sql.md), [slot-audit](slot-audit.md), [sql-audit](sql-audit.md),
 [library-assumptions](library-assumptions.md), [protocol-assumptions](protocol-assumptions.md),
+[untested-bugs](untested-bugs.md),
 [operator-trial](operator-trial.md), [withdrawn-work](withdrawn-work.md),
 [merge-of-withdrawn-work](merge-of-withdrawn-work.md)
 

@@ -10,8 +10,11 @@ servers. The causes are from their reading.
 | A check or index with `AT TIME ZONE 'MSK'` can be created, but each insert gets 22023 | Stored expressions know only abbreviations with a fixed offset |
 | A volatile aggregate in `BETWEEN`, repeated in the `ORDER BY` of `SELECT DISTINCT`, gets 42P10 | Not examined |
 | A field of a whole-row column of a recursive query gets 42809 | Not examined |
+| A change from `timestamp` to `timestamptz` under a foreign key gets 0A000 | Paired columns must have one type |
+| The NULL of an outer join in a view violates a domain's `NOT NULL` in a function's result | The row type checks the domain again |
+| `COPY` names its last line for a violated foreign key | Keys are checked at the end of the statement |
 | Two generated joins get 22012, where PostgreSQL and 0.2.0 return no rows | Not examined |
 
 A stored expression can now name its table's schema. A definition with `MSK` gets 0A000: resolving it instead would
 give an index keys that a node of an earlier release cannot compute. `tests/integration/test_stored_expressions.py`
-tests both. The volatile aggregate is open (`tests/known_issues/test_open_sql_differences.py`).
+tests both. The volatile aggregate and the next four are open (`tests/known_issues/test_open_sql_differences.py`).

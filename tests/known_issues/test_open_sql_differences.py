@@ -1,5 +1,6 @@
 """Open differences from PostgreSQL in locks, errors and results."""
 
+import psycopg
 import pytest
 
 from tests.conftest import run_cluster
@@ -39,6 +40,15 @@ CASES = {
     "small-sql-differences/recursive-row": (
         "SELECT", "WITH RECURSIVE q AS (SELECT p FROM parents p UNION ALL SELECT n FROM q"
         " JOIN parents n ON n.id = (q.p).id + 1) SELECT (q.p).id FROM q", SUCCESS, "42809"),
+    "small-sql-differences/timestamp-key": (
+        "SELECT", "CREATE TABLE days (day timestamp PRIMARY KEY);"
+        " CREATE TABLE shifts (day timestamp REFERENCES days);"
+        " ALTER TABLE days ALTER day TYPE timestamptz", SUCCESS, "0A000"),
+    "small-sql-differences/domain-in-outer-join": (
+        "SELECT", "CREATE DOMAIN required AS int NOT NULL; CREATE TABLE tags (a required, b int);"
+        " CREATE VIEW joined AS SELECT tags.* FROM parents LEFT JOIN tags ON false;"
+        " CREATE FUNCTION list_tags() RETURNS SETOF tags LANGUAGE sql AS 'TABLE joined';"
+        " SELECT * FROM list_tags()", SUCCESS, "23502"),
 }
 
 
@@ -62,6 +72,16 @@ def test_outcome_matches_postgresql(shared_node, open_statement, statement, expe
 def test_postgresql_has_the_expected_outcome(postgres, name):
     open_statement, statement, expected, _ = CASES[name]
     assert run_case(postgres, open_statement, statement) == expected
+
+
+@mark_open_bug("small-sql-differences")
+def test_copy_names_no_other_line_than_that_of_a_violated_foreign_key(node):
+    node.execute("CREATE TABLE owners (id int PRIMARY KEY); INSERT INTO owners VALUES (1);"
+                 "CREATE TABLE pets (owner_id int REFERENCES owners)")
+    with (node.connect() as connection, pytest.raises(psycopg.errors.ForeignKeyViolation) as error,
+          connection.cursor().copy("COPY pets FROM STDIN") as copy):
+        copy.write("2\n1\n1\n")
+    assert "line 3" not in (error.value.diag.context or "")
 
 
 @mark_open_bug("valid-queries-fail")
