@@ -33,6 +33,8 @@ statement on 1,000 partitions may cost 1.2 times that on a plain table. [The man
   (detach it, move rows, attach it again) lost a waiting update from its second time on: 65 of 18,000 writes in a 40 s run with
   284 such changes. A merge into a widened partition did too. The revision is now a new OID, and is compared in both cases; the
   same run then lost none of 27,000. A wider mix of changes then showed that an update by primary key never compared it.
+  That path also skipped a moved row that another transaction had locked, because a locked key outside the snapshot counts as an
+  uncommitted insert. It now gets 40001 whenever it finds no row and the key's route has changed.
 
 ## Results
 

@@ -2,9 +2,10 @@
 
 import random
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import pytest
+from psycopg import errors
 
 from harness.gateway import start_gateway
 from harness.system import wait_until
@@ -99,6 +100,37 @@ def test_update_by_key_skips_no_row_that_returned_to_a_detached_partition(node):
                INSERT INTO orders VALUES (2, 2, 0)"""
     second = "UPDATE orders SET total = 1 WHERE id = 2 AND month = 2"
     assert run_after_commit(node, first, second) == "40001"
+
+
+@pytest.mark.parametrize("change", ["DROP TABLE orders_2", "TRUNCATE orders_2"])
+def test_updates_by_key_that_wait_together_skip_no_moved_row(node, change):
+    node.execute("CREATE TABLE orders_rest PARTITION OF orders DEFAULT")
+    has_locked_row = threading.Event()
+
+    def add_to_total():
+        with node.connect() as connection:
+            try:
+                with connection.transaction():
+                    row_count = connection.execute(
+                        "UPDATE orders SET total = total + 1 WHERE id = 2 AND month = 2").rowcount
+                    if row_count == 1 and not has_locked_row.is_set():
+                        has_locked_row.set()
+                        wait_until(lambda: count_lock_waits() or any(map(Future.done, updates)),
+                                   "the other update to meet the row lock")
+                    return row_count
+            except errors.SerializationFailure:
+                return "40001"
+
+    def count_lock_waits():
+        return node.fetch_value(
+            "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'")
+
+    with ThreadPoolExecutor(2) as executor, node.connect() as holder:
+        holder.execute(f"BEGIN; {change}; INSERT INTO orders VALUES (2, 2, 0)")
+        updates = [executor.submit(add_to_total) for _ in range(2)]
+        wait_until(lambda: count_lock_waits() == 2, "both lock waits")
+        holder.execute("COMMIT")
+    assert {update.result() for update in updates} <= {1, "40001"}
 
 
 def test_move_of_a_spilled_transaction_fails_a_waiting_update(node):

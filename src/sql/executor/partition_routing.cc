@@ -192,6 +192,15 @@ void PartitionLocker::check_bounds_unchanged(const PartitionNode& leaf) const {
   }
 }
 
+void PartitionLocker::check_route_unchanged(const PartitionNode& leaf,
+                                            std::span<const types::Value> row) const {
+  const PartitionNode& planned_node = route_row(*partitions_.tree, row, transaction_);
+  if (planned_node.is_leaf() && (planned_node.table->storage_id != leaf.table->storage_id ||
+                                 !has_same_bounds(leaf, planned_node))) {
+    throw_concurrent_partition_change(*partitions_.tree->get_root().table);
+  }
+}
+
 std::vector<const PartitionNode*> PartitionLocker::lock_all_leaves() {
   const catalog::PartitionTreePtr newest_tree =
       transaction_.get_newest_catalog()->share_partition_tree(

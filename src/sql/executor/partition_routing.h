@@ -53,9 +53,15 @@ class PartitionLocker {
   // left the table since. Throws 40001 if they can be elsewhere in it.
   const catalog::PartitionNode* lock_scanned_leaf(std::string_view row_key);
 
-  // Call it if the row to lock in `leaf` has been deleted. Throws 40001 if the bounds of the leaf
+  // Call it if the scanned row of `leaf` has been deleted. Throws 40001 if the bounds of the leaf
   // have changed, because that change can have inserted the row again, here or in another leaf.
   void check_bounds_unchanged(const catalog::PartitionNode& leaf) const;
+
+  // Call it if the `leaf` from lock_routed_leaf has no row with the key of `row`. Throws 40001 if
+  // the statement's snapshot has that key in other storage or bounds: lock_scanned_row can miss a
+  // row that was inserted since.
+  void check_route_unchanged(const catalog::PartitionNode& leaf,
+                             std::span<const types::Value> row) const;
 
   // Locks and returns all leaves, including those that were added since the statement began.
   std::vector<const catalog::PartitionNode*> lock_all_leaves();

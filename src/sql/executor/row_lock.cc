@@ -87,7 +87,7 @@ RowStream open_key_stream(const LockByKey& step, Execution& execution) {
       table, *key, item->wait_policy, item->lock_mode);
   counter.count_scan();
   if (!row && leaf != nullptr && item->wait_policy != transaction::WaitPolicy::kSkip) {
-    locker.check_bounds_unchanged(*leaf);
+    locker.check_route_unchanged(*leaf, execution.get_variables(item->variables));
   }
   if (!row || row->is_written_by_statement) {
     EnclosingWrite::check_skipped_row(execution.get_session(), *key);
