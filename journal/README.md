@@ -19,7 +19,8 @@ The files `bug-*.md` analyze [open bugs](../docs/known-issues.md), and [bugs/](b
 
 [wal-format](wal-format.md), [group-interval](group-interval.md), [sync-pacing](sync-pacing.md),
 [commit-times](commit-times.md), [lsn-jumps](lsn-jumps.md), [evolving-formats](evolving-formats.md),
-[parallel-replay](parallel-replay.md), [replay-admission](replay-admission.md), [replay-memory](replay-memory.md)
+[parallel-replay](parallel-replay.md), [replay-admission](replay-admission.md), [bulk-pacing](bulk-pacing.md),
+[replay-memory](replay-memory.md)
 
 ## Disk space, repair and backups
 

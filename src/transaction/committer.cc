@@ -37,6 +37,9 @@ Lsn Committer::commit_writes() {
     const Lsn xid_end_lsn = context_.end_xid();
     wait_for_commit(end_lsn);
     wait_for_xid_end(xid_end_lsn);
+    if (BulkPacer& pacer = context_.get_primary_state().get_bulk_pacer(); pacer.is_active()) {
+      report_commit_wait(pacer);
+    }
     if (context_.get_write_state().get_spill() != nullptr) {
       // The compactor can make this wait, so the locks and the retention end first.
       context_.take_write_state().reset();
@@ -193,6 +196,16 @@ void Committer::wait_for_commit(Lsn end_lsn) {
                 "the outcome of the commit that ends at LSN {} is unknown", format_lsn(end_lsn))
         .with_detail(error.get_message())
         .mark_fatal();
+  }
+}
+
+void Committer::report_commit_wait(BulkPacer& pacer) {
+  TimePoint* previous_time = context_.get_options().previous_commit_time;
+  WriteState& write_state = context_.get_write_state();
+  if (previous_time != nullptr && write_state.get_spill() == nullptr &&
+      write_state.get_write_set().get_memory_size() < kMinBulkWriteSize) {
+    const TimePoint now = get_monotonic_time();
+    pacer.record_commit(std::exchange(*previous_time, now), append_time_, now);
   }
 }
 

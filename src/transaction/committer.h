@@ -7,6 +7,8 @@
 
 namespace walshift::transaction {
 
+class BulkPacer;
+
 // Appends the writes of one transaction to the WAL, and waits for the outcome. See Transaction.
 class Committer {
  public:
@@ -26,6 +28,7 @@ class Committer {
   void release_locks_early(Lsn end_lsn) noexcept;
   void wait_for_xid_end(Lsn end_lsn);
   void wait_for_commit(Lsn end_lsn);
+  void report_commit_wait(BulkPacer& pacer);
 
   TransactionContext& context_;
   Visibility& visibility_;

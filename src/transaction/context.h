@@ -30,6 +30,8 @@ struct TransactionOptions {
   bool is_read_only = false;  // Writes throw 25006.
   // If not null, is true during each lock wait. Must outlive the transaction.
   std::atomic<bool>* is_waiting_for_lock = nullptr;
+  // If not null, the session's state for BulkPacer. Must outlive the transaction.
+  TimePoint* previous_commit_time = nullptr;
   // From the session's AdvisoryLocks, if it has any. One transaction at a time may use it.
   std::shared_ptr<LockOwner> lock_owner;
   // Needed to write a table that has an index with expressions. Must outlive the transaction.

@@ -8,12 +8,13 @@ namespace walshift::transaction {
 namespace {
 
 constexpr Duration kLagCheckInterval = 5ms;
+constexpr Duration kPauseCheckInterval = 1ms;
 // Nothing wakes a task when another starts to wait for its locks.
 constexpr Duration kLockCheckInterval = 20ms;
 
 }  // namespace
 
-ReplayAdmission::Ticket ReplayAdmission::admit_write(size_t cost) {
+ReplayAdmission::Ticket ReplayAdmission::admit_write(size_t cost, bool is_paced) {
   runtime::Task& task = runtime::Task::get_current();
   const TimePoint start_time = get_monotonic_time();
   runtime::WakeupList wakeups;
@@ -31,14 +32,17 @@ ReplayAdmission::Ticket ReplayAdmission::admit_write(size_t cost) {
     }
     TimePoint wake_time = now + kLockCheckInterval;
     std::optional<runtime::Watermark::Alarm> alarm;
-    if (position == waiters_.begin()) {
+    is_paced = is_paced && !task.is_blocking_others();
+    if (position == waiters_.begin() && is_paced && pacer_.is_paused(now)) {
+      wake_time = now + kPauseCheckInterval;
+    } else if (position == waiters_.begin()) {
       const TimePoint deadline =
           std::max(start_time, admission_time_) + static_cast<int64_t>(cost) * kTimeoutPerCost;
       if (has_capacity(cost, now) || now >= deadline) {
         admission_time_ = now;
         unapplied_cost_ += cost;
         virtual_time_ += static_cast<double>(cost) / static_cast<double>(waiters_.size());
-        return {*this, cost};
+        return {*this, cost, is_paced};
       }
       wake_time = std::min(deadline, now + kLagCheckInterval);
       if (!record_costs_.empty()) {
@@ -57,7 +61,10 @@ size_t ReplayAdmission::get_waiter_count() const {
   return waiters_.size();
 }
 
-void ReplayAdmission::add_record(Lsn end_lsn, size_t cost) {
+void ReplayAdmission::add_record(Lsn end_lsn, size_t cost, bool is_paced) {
+  if (is_paced) {
+    pacer_.record_bulk_write(end_lsn, get_monotonic_time());
+  }
   runtime::WakeupList wakeups;
   const LockGuard lock(mutex_);
   record_costs_[end_lsn] += cost;  // Any watermark has passed kInvalidLsn.

@@ -5,6 +5,7 @@
 
 #include "common/mutex.h"
 #include "runtime/wait.h"
+#include "transaction/bulk_pacer.h"
 
 namespace walshift::transaction {
 
@@ -27,7 +28,8 @@ class ReplayAdmission {
   class Ticket {
    public:
     Ticket() = default;
-    Ticket(ReplayAdmission& admission, size_t cost) : admission_(&admission), cost_(cost) {}
+    Ticket(ReplayAdmission& admission, size_t cost, bool is_paced)
+        : admission_(&admission), cost_(cost), is_paced_(is_paced) {}
     Ticket(const Ticket&) = delete;
     Ticket& operator=(const Ticket&) = delete;
     ~Ticket() { report_append(kInvalidLsn); }
@@ -35,13 +37,14 @@ class ReplayAdmission {
     // `end_lsn` is kInvalidLsn if nothing was appended. Only the first call has an effect.
     void report_append(Lsn end_lsn) {
       if (admission_ != nullptr) [[unlikely]] {
-        std::exchange(admission_, nullptr)->add_record(end_lsn, cost_);
+        std::exchange(admission_, nullptr)->add_record(end_lsn, cost_, is_paced_);
       }
     }
 
    private:
     ReplayAdmission* admission_ = nullptr;
     const size_t cost_ = 0;
+    const bool is_paced_ = false;
   };
 
   // The arguments must outlive it.
@@ -51,8 +54,11 @@ class ReplayAdmission {
   // Wide rows cost more than their keys.
   static size_t estimate_cost(size_t size, size_t key_count) { return key_count + size / 1024; }
 
-  // Throws on an interrupt.
-  Ticket admit_write(size_t cost);
+  // With `is_paced`, it also waits for a pause of the pacer, unless another task waits for its
+  // locks. Throws on an interrupt.
+  Ticket admit_write(size_t cost, bool is_paced = false);
+
+  BulkPacer& get_pacer() { return pacer_; }
 
   size_t get_waiter_count() const;
 
@@ -60,12 +66,13 @@ class ReplayAdmission {
   // By the virtual time at which an equal share would have served the write.
   using Waiters = std::multimap<double, runtime::Task*>;
 
-  void add_record(Lsn end_lsn, size_t cost);
+  void add_record(Lsn end_lsn, size_t cost, bool is_paced);
   bool has_capacity(size_t cost, TimePoint now) REQUIRES(mutex_);
   void wake_first_waiter(runtime::WakeupList& wakeups) REQUIRES(mutex_);
 
   const runtime::Watermark& applied_watermark_;
   const StandbyLagSource& lag_source_;
+  BulkPacer pacer_{applied_watermark_};
 
   mutable Mutex mutex_;
   Waiters waiters_ GUARDED_BY(mutex_);

@@ -39,15 +39,19 @@ void TermLog::mark_superseded(Lsn start_lsn) {
   term_end_lsn_ = std::min(term_end_lsn_.load(), start_lsn);
 }
 
-WriteTicket TermLog::admit_write(size_t size, size_t key_count) {
+WriteTicket TermLog::admit_write(size_t size, size_t key_count, WriteScope scope) {
   if (size < kMinBulkWriteSize) [[likely]] {
     store_.admit_small_write(size);
     return {};
   }
-  const runtime::WaitScope scope(runtime::WaitEvent::kAdmission);
+  const runtime::WaitScope wait_scope(runtime::WaitEvent::kAdmission);
   store_.admit_bulk_write(size);
+  // A cheaper transaction delays others by less than a sync, and can be one of an interactive mix.
+  constexpr size_t kMinPacedCost = 1024;
+  const size_t cost = ReplayAdmission::estimate_cost(size, key_count);
+  const bool is_paced = scope == WriteScope::kPart || cost >= kMinPacedCost;
   return {get_disk_ledger().reserve_bulk_wal(wal_.get_insert_watermark(), size),
-          replay_admission_.admit_write(ReplayAdmission::estimate_cost(size, key_count))};
+          replay_admission_.admit_write(cost, is_paced)};
 }
 
 }  // namespace walshift::transaction

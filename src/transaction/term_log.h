@@ -12,6 +12,11 @@ namespace walshift::transaction {
 // A smaller write set belongs to a short transaction, which only a near stall of the store delays.
 inline constexpr size_t kMinBulkWriteSize = size_t{32} << 10;
 
+enum class WriteScope {
+  kTransaction,  // All writes of one.
+  kPart,         // One of the many records of a large transaction or a load.
+};
+
 // What a write holds from its admission to its append.
 struct WriteTicket {
   void report_append(Lsn end_lsn) {
@@ -53,7 +58,10 @@ class TermLog {
   // The one admission point. Delays a write of `size` bytes, if it is bulk work, so that neither
   // the store, a disk nor replay delays other commits. Call it before the append. Throws on an
   // interrupt.
-  WriteTicket admit_write(size_t size, size_t key_count);
+  WriteTicket admit_write(size_t size, size_t key_count,
+                          WriteScope scope = WriteScope::kTransaction);
+
+  BulkPacer& get_bulk_pacer() { return replay_admission_.get_pacer(); }
 
  protected:
   // The records up to the watermark are published or, beyond the term's end, lost.

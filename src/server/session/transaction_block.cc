@@ -98,6 +98,7 @@ transaction::Transaction& TransactionBlock::begin_implicit_transaction() {
                                       .isolation_level = options.isolation_level,
                                       .is_read_only = options.is_read_only,
                                       .is_waiting_for_lock = &status.is_waiting_for_lock,
+                                      .previous_commit_time = &previous_commit_time_,
                                       .lock_owner = advisory_locks_.get_owner(),
                                       .index_evaluator = index_evaluator_.get(),
                                       .origin = origin_,

@@ -149,6 +149,7 @@ class TransactionBlock {
   std::shared_ptr<const transaction::Origin> origin_;
   std::shared_ptr<transaction::TemporaryTables> temporary_tables_;  // Of earlier transactions.
   std::shared_ptr<const void> published_snapshot_;
+  TimePoint previous_commit_time_;
 };
 
 // `level` is a value of the setting transaction_isolation.

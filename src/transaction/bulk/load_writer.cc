@@ -60,7 +60,7 @@ void LoadWriter::append_block() {
   const std::string payload =
       encode_load_record({LoadStep::kEntries, storage_id_, block_.get_block()});
   block_.clear_block();
-  WriteTicket ticket = state.admit_write(payload.size(), kBlockCost);
+  WriteTicket ticket = state.admit_write(payload.size(), kBlockCost, WriteScope::kPart);
   ticket.report_append(*state.append_record(wal::RecordType::kLoad, payload));
   runtime::pause_at_injection_point("load_after_block");
   runtime::check_interrupts();

@@ -95,7 +95,8 @@ class ChunkWriter {
       unapplied_lsns_.pop_front();
     }
     // A chunk of many small entries costs as much as a full one.
-    WriteTicket ticket = state_.admit_write(std::max(payload.size(), kMaxChunkSize), cost);
+    WriteTicket ticket =
+        state_.admit_write(std::max(payload.size(), kMaxChunkSize), cost, WriteScope::kPart);
     appended_size_ += payload.size();
     if (appended_size_ >= checked_size_ + kDiskCheckIntervalSize) {
       reserve_disk_space();

@@ -102,6 +102,18 @@ TEST_F(ReplayAdmissionTest, AnInterruptOrAFailedAppendBlocksNoOtherWriter) {
   EXPECT_EQ(admitted_ids_, std::vector{2});
 }
 
+TEST_F(ReplayAdmissionTest, APauseHoldsAPacedWriteBeyondItsDeadline) {
+  admission_.admit_write(1, /*is_paced=*/true).report_append(++end_lsn_);
+  runtime::sleep_for(2 * BulkPacer::kMinPause);
+  const TimePoint start_time = get_monotonic_time();
+  for (int index = 0; index < 1000; ++index) {
+    admission_.get_pacer().record_commit(start_time - 1ms, start_time - 1ms, start_time);
+  }
+  applied_watermark_.advance_to(end_lsn_);
+  admission_.admit_write(1, /*is_paced=*/true);
+  EXPECT_GE(get_monotonic_time() - start_time, BulkPacer::kIdleTimeout);
+}
+
 TEST_F(ReplayAdmissionTest, StandbyLagHoldsAWriteUntilItsDeadline) {
   standby_lag_ = 1s;
   const TimePoint start_time = get_monotonic_time();
