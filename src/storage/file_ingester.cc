@@ -60,7 +60,10 @@ FileIngester::~FileIngester() {
 
 void FileIngester::add_block(const std::string& prefix, Lsn lsn, std::string_view block,
                              Target target) {
-  wait_for_job_count(max_job_count_ + 2, runtime::Interrupts::kFatalOnly);
+  // Concurrent loads that have all passed wait_for_capacity can each submit a file. Those files are
+  // small together, and must not make replay, and with it every commit, wait.
+  wait_for_limits(4 * max_job_count_, (max_job_count_ + 2) * file_size_,
+                  runtime::Interrupts::kFatalOnly);
   remove_finished_jobs();
   const LockGuard lock(mutex_);
   Blocks& file = open_files_[prefix];
@@ -89,13 +92,14 @@ void FileIngester::add_block(const std::string& prefix, Lsn lsn, std::string_vie
 }
 
 void FileIngester::wait_for_capacity() {
-  wait_for_job_count(max_job_count_, runtime::Interrupts::kAll);
+  wait_for_limits(max_job_count_, SIZE_MAX, runtime::Interrupts::kAll);
 }
 
-void FileIngester::wait_for_job_count(size_t count, runtime::Interrupts interrupts) {
+void FileIngester::wait_for_limits(size_t job_count, size_t size, runtime::Interrupts interrupts) {
   UniqueLock lock(mutex_);
   job_end_.wait_until(
-      lock, [&]() REQUIRES(mutex_) { return running_count_ < count; }, kNoDeadline, interrupts);
+      lock, [&]() REQUIRES(mutex_) { return running_count_ < job_count && running_size_ < size; },
+      kNoDeadline, interrupts);
   if (failure_) {
     std::rethrow_exception(failure_);
   }
@@ -175,6 +179,7 @@ void FileIngester::submit_file(OpenFiles::iterator file, size_t part_count) {
       job.input.blocks.push_back(std::move(block));
     }
     ++running_count_;
+    running_size_ += std::min(job.input.memory.get_size(), file_size_);
     job.background_job.emplace([this, &job] { run_job(job); });
   }
   open_files_.erase(file);
@@ -192,13 +197,14 @@ void FileIngester::run_job(Job& job) {
   }
   std::error_code ignored;
   std::filesystem::remove(path, ignored);
-  job.input = {};
+  const size_t size = std::exchange(job.input, {}).memory.get_size();
   const LockGuard lock(mutex_);
   if (failure && !failure_ && !job.is_cancelled) {
     failure_ = failure;
   }
   job.is_finished = true;
   --running_count_;
+  running_size_ -= std::min(size, file_size_);
   job_end_.notify_all();
 }
 

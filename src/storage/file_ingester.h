@@ -85,7 +85,7 @@ class FileIngester {
   void submit_file(OpenFiles::iterator file, size_t part_count) REQUIRES(mutex_);
   void wait_for_jobs(UniqueLock<Mutex>& lock, const std::function<bool(const Job&)>& is_awaited,
                      runtime::Interrupts interrupts) REQUIRES(mutex_);
-  void wait_for_job_count(size_t count, runtime::Interrupts interrupts);
+  void wait_for_limits(size_t job_count, size_t size, runtime::Interrupts interrupts);
   void remove_finished_jobs();
   void run_job(Job& job);
   bool try_load_file(const Job& job, const Path& path);
@@ -115,6 +115,7 @@ class FileIngester {
   size_t open_size_ GUARDED_BY(mutex_) = 0;
   std::list<Job> jobs_ GUARDED_BY(mutex_);
   size_t running_count_ GUARDED_BY(mutex_) = 0;
+  size_t running_size_ GUARDED_BY(mutex_) = 0;  // With at most file_size_ per job.
   uint64_t last_job_number_ GUARDED_BY(mutex_) = 0;
   Lsn flush_request_lsn_ GUARDED_BY(mutex_) = kInvalidLsn;
   uint64_t next_flush_size_ GUARDED_BY(mutex_) = 0;  // A value of shared_size_.
