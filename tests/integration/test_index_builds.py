@@ -402,6 +402,10 @@ def test_reindex_errors(module_node, statement, state):
     assert capture_sql_state(module_node, statement) == state
 
 
+def get_storage_id(node, table):
+    return node.fetch_value("SELECT relfilenode FROM pg_class WHERE relname = %s", [table])
+
+
 def write_checkpoint_and_marker(node):
     node.execute("CREATE TABLE before_checkpoint ()")
     node.execute("CHECKPOINT")
@@ -425,17 +429,12 @@ def test_new_table_has_no_rows_of_a_rewrite_whose_wal_was_dropped(start_cluster)
     for number in range(100):
         node.execute(f"CREATE SCHEMA lost_{number}")
     node.execute("ALTER TABLE items ALTER code TYPE text USING upper(code)")
-    lost_id = node.fetch_value("SELECT relfilenode FROM pg_class WHERE relname = 'items'")
+    lost_id = get_storage_id(node, "items")
     drop_wal_from_marker(node)
-    storage_id = 0
-    while storage_id < lost_id:
-        node.execute("DROP TABLE IF EXISTS later;"
-                     "CREATE TABLE later (id int PRIMARY KEY, code text)")
-        storage_id = node.fetch_value("SELECT relfilenode FROM pg_class WHERE relname = 'later'")
-        if storage_id == lost_id - 1:
-            node.execute("TRUNCATE later")
-            storage_id += 1
-    assert storage_id == lost_id
+    node.execute("CREATE TABLE later (id int PRIMARY KEY, code text)")
+    while get_storage_id(node, "later") < lost_id:
+        node.execute("TRUNCATE later")
+    assert get_storage_id(node, "later") == lost_id
     assert node.fetch_value("SELECT count(*) FROM later") == 0
     node.execute("INSERT INTO later SELECT * FROM items")
     node.restart()
