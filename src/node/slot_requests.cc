@@ -228,6 +228,10 @@ slot::Slot SlotService::create_slot(const SlotUser& user, const SlotCreation& cr
         scope, {.operation = Operation::kPersist, .session = session, .name = creation.name}));
     runtime::pause_at_injection_point("creation_after_persist");
     check_client_connection(client);
+    if (needs_marker && !creation.source_name.empty()) {
+      const LockGuard lock(mutex_);
+      unfinished_copies_[id] = {user.process_id, creation.source_name};
+    }
     return slot;
   } catch (const std::exception&) {
     if (persisting_id) {
@@ -244,6 +248,10 @@ slot::Slot SlotService::create_slot(const SlotUser& user, const SlotCreation& cr
 }
 
 void SlotService::finish_creation(const SlotCreationId& creation, runtime::Transport& client) {
+  {
+    const LockGuard lock(mutex_);
+    unfinished_copies_.erase(creation);
+  }
   try {
     check_client_connection(client);
     runtime::run_blocking([&] { remove_creation_marker(options_.directory, creation); });
@@ -254,6 +262,29 @@ void SlotService::finish_creation(const SlotCreationId& creation, runtime::Trans
       roll_back_creation_unlocked(Scope::kCluster, {}, creation);
     }
     client.shut_down();
+  }
+}
+
+// A request that copies a slot and drops the source would lose both if the copy were undone. An
+// acquisition prevents that, also where a relay requests the rollback.
+void SlotService::keep_unfinished_copies(const SlotUser& user, const std::string& source_name) {
+  std::vector<std::string> names;
+  UniqueLock lock(mutex_);
+  for (const auto& [id, origin] : unfinished_copies_) {
+    const slot::Slot* copy = state_machine_.get_slot_set(Scope::kCluster).find_slot(id.name);
+    if (origin == std::pair(user.process_id, source_name) && copy != nullptr &&
+        copy->create_record_lsn == id.create_record_lsn && !copy->was_used) {
+      names.push_back(id.name);
+    }
+  }
+  lock.unlock();
+  const slot::SessionId session{options_.node_id, user.process_id};
+  for (const std::string& name : names) {
+    commit_command(Scope::kCluster, {.operation = Operation::kAcquire,
+                                     .session = session,
+                                     .name = name,
+                                     .role_oid = user.role_oid});
+    release_slot(Scope::kCluster, session, name, kCommitTimeout);
   }
 }
 
@@ -304,6 +335,7 @@ void SlotService::undo_creation(const SlotCreationId& creation) {
 void SlotService::drop_slot(const SlotUser& user, const std::string& name, bool wait_if_active,
                             const runtime::Transport& client) {
   const slot::SessionId session{options_.node_id, user.process_id};
+  keep_unfinished_copies(user, name);
   // Once the drop has waited for a slot, it applies to no later one of that name.
   Lsn creation_limit_lsn = kInvalidLsn;
   while (true) {

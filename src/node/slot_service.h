@@ -340,6 +340,7 @@ class SlotService final : private slot::Environment {
   slot::Result commit_command(slot::Scope scope, const slot::Command& command);
   void release_slot(slot::Scope scope, slot::SessionId session, const std::string& name,
                     Duration timeout);
+  void keep_unfinished_copies(const SlotUser& user, const std::string& source_name);
   void roll_back_creation_unlocked(slot::Scope scope, slot::SessionId session,
                                    const SlotCreationId& creation) REQUIRES(mutex_);
   void resolve_inherited_creations_unlocked() REQUIRES(mutex_);
@@ -410,6 +411,8 @@ class SlotService final : private slot::Environment {
   TimePoint oldest_retired_since_ GUARDED_BY(mutex_);
   runtime::WaitQueue state_changed_ GUARDED_BY(mutex_);
   std::set<int32_t> temporary_slot_owners_ GUARDED_BY(mutex_);
+  // The process id and the source's name of each copy that awaits finish_creation.
+  std::map<SlotCreationId, std::pair<int32_t, std::string>> unfinished_copies_ GUARDED_BY(mutex_);
   // Rollbacks that are applied, and whose markers still exist.
   std::vector<SlotCreationId> inherited_creations_ GUARDED_BY(mutex_);  // Marked at startup.
   std::vector<SlotCreationId> settled_creations_ GUARDED_BY(mutex_);

@@ -129,6 +129,24 @@ def test_creation_whose_result_precedes_a_large_one_survives_a_kill(source_node,
     assert list_settled_slots(source_node) == {"orders"}
 
 
+@pytest.mark.parametrize("fault", ["node_kill", "disconnection"])
+def test_copy_is_not_undone_after_its_request_has_dropped_the_source(source_node, stack, fault):
+    create_slot(source_node, "old_orders")
+    session = RawSession(stack, source_node)
+    start_sleeping_request(source_node, session, f"""
+        SELECT pg_copy_logical_replication_slot('old_orders', 'orders');
+        SELECT pg_copy_logical_replication_slot('source', 'unrelated');
+        SELECT pg_drop_replication_slot('old_orders'); SELECT {SLEEP}""")
+    if fault == "node_kill":
+        source_node.kill()
+        source_node.start()
+    else:
+        session.socket.shutdown(socket.SHUT_RDWR)
+        source_node.execute(CANCEL_SLEEP.format("pg_cancel_backend"))
+    wait_until(lambda: not list_markers(source_node), "the removal of the markers")
+    assert list_settled_slots(source_node) == {"orders"}
+
+
 def kill_during_creation(cluster, stack, injection_point):
     """Returns the killed standby."""
     primary, standby = cluster.get_primary(), cluster.get_standbys()[-1]
