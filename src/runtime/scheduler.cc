@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "runtime/cpu_pressure.h"
 #include "runtime/crash_report.h"
 
 namespace walshift::runtime {
@@ -257,9 +258,10 @@ void Scheduler::fill_batch(Batch& batch, Job& first_job) {
     batch.slots[index].store(&job, std::memory_order_relaxed);
     prefetch_bytes(&job, sizeof(Job) + 4 * kCacheLineSize);
   }
-  queue_delay_.record_removal(size, jobs_.get_transaction_count(),
-                              batch.step_start_time.load(std::memory_order_relaxed));
+  const TimePoint now = batch.step_start_time.load(std::memory_order_relaxed);
+  queue_delay_.record_removal(size, jobs_.get_transaction_count(), now);
   set_queue_delay(queue_delay_.get_delay());
+  report_queue_delay(queue_delay_.get_delay(), now);
   batch.next_index = 0;
   batch.pending_mask = batch.unstarted_mask = (1U << size) - 1;
   if (size > 1) {

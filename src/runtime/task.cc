@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include "common/mutex.h"
+#include "runtime/background_throttle.h"
 
 namespace walshift::runtime {
 namespace {
@@ -136,15 +137,26 @@ void Task::check_interrupts(Interrupts interrupts) {
     return;
   }
   Task& task = Task::get_current();
+  if (task.are_interrupts_deferred_) {
+    interrupts = Interrupts::kNone;
+  }
   if (slice_call_count == kCallsPerClockRead) {
     slice_deadline = make_deadline(kTimeSlice);
   } else if (get_monotonic_time() >= slice_deadline) {
-    if (task.remaining_slice_count_ > 0 && --task.remaining_slice_count_ == 0) {
-      task.set_workload_class(WorkloadClass::kBackground);
+    // A statement's count runs down to its change of class, and again to its throttling.
+    if (task.remaining_slice_count_ > 1) {
+      --task.remaining_slice_count_;
+    } else if (task.remaining_slice_count_ == 1) {
+      if (task.get_workload_class() == WorkloadClass::kBackground) {
+        throttle_statement(kTimeSlice, task, interrupts);
+      } else {
+        task.set_workload_class(WorkloadClass::kBackground);
+        task.remaining_slice_count_ = kLongStatementTime / kTimeSlice - Task::kStatementSliceCount;
+      }
     }
     task.yield();
   }
-  task.check_interrupts(task.are_interrupts_deferred_ ? Interrupts::kNone : interrupts);
+  task.check_interrupts(interrupts);
 }
 
 [[gnu::noinline]] void yield_after_long_step(Interrupts interrupts) {

@@ -129,6 +129,7 @@ class StatisticsTask {
 
   // Reads as a standby would, without locks, so that no schema change waits.
   std::optional<catalog::TableStatistics> compute_statistics(StorageId storage_id) const {
+    runtime::Task::get_current().start_statement_budget();
     BackgroundSession session(server_.engine, database_, /*term=*/0);
     transaction::Transaction& transaction = session.get_transaction();
     transaction.begin_statement();

@@ -6,6 +6,7 @@
 
 #include "common/memory_budget.h"
 #include "runtime/background_job.h"
+#include "runtime/background_throttle.h"
 #include "storage/block_repair.h"
 #include "storage/rocksdb_adapter.h"
 #include "storage/scan_permit.h"
@@ -43,6 +44,7 @@ struct Readahead::Segment {
   MemoryReservation reservation;
   Chunk chunk;
   bool is_complete = false;          // True if `range` has no other entries.
+  Duration cpu_time{};               // Of `job`.
   std::optional<ScanPermit> permit;  // While `job` runs.
   // Uses the other members, so it is the last and ends first.
   std::optional<runtime::BackgroundJob> job;
@@ -62,6 +64,10 @@ Readahead::~Readahead() = default;
 void Readahead::read_chunk(Chunk& chunk) {
   Segment& segment = segments_.front();
   segment.job->finish();
+  if (const runtime::Task& task = runtime::Task::get_current();
+      task.get_workload_class() == runtime::WorkloadClass::kBackground) {
+    runtime::throttle_statement(segment.cpu_time, task, runtime::Interrupts::kNone);
+  }
   spare_chunk_ = std::exchange(chunk, std::move(segment.chunk));
   if (segment.is_complete) {
     segments_.pop_front();
@@ -96,7 +102,9 @@ void Readahead::start_job(Segment& segment) {
   segment.permit.emplace();
   segment.job.emplace([this, &segment] {
     const absl::Cleanup permit_release = [&] { segment.permit.reset(); };
+    const Duration initial_cpu_time = runtime::get_thread_cpu_time();
     read_segment(segment);
+    segment.cpu_time = runtime::get_thread_cpu_time() - initial_cpu_time;
   });
 }
 

@@ -4,6 +4,10 @@
 
 #include <optional>
 
+#include "common/core_count.h"
+#include "runtime/background_throttle.h"
+#include "runtime/cpu_pressure.h"
+
 namespace walshift::transaction {
 namespace {
 
@@ -11,6 +15,15 @@ constexpr Duration kLagCheckInterval = 5ms;
 constexpr Duration kPauseCheckInterval = 1ms;
 // Nothing wakes a task when another starts to wait for its locks.
 constexpr Duration kLockCheckInterval = 20ms;
+
+// The primary's CPU time for a random key: its execution, replay, flush and first compactions.
+constexpr Duration kCpuTimePerCost = 2500ns;
+
+// Bulk writes have their own, because they take their turns in another order than statements.
+runtime::BackgroundThrottle& get_throttle() {
+  static runtime::BackgroundThrottle throttle(get_core_count());
+  return throttle;
+}
 
 }  // namespace
 
@@ -38,13 +51,20 @@ ReplayAdmission::Ticket ReplayAdmission::admit_write(size_t cost, bool is_paced)
     } else if (position == waiters_.begin()) {
       const TimePoint deadline =
           std::max(start_time, admission_time_) + static_cast<int64_t>(cost) * kTimeoutPerCost;
-      if (has_capacity(cost, now) || now >= deadline) {
+      const Duration throttle_time =
+          get_throttle().get_wait_time(runtime::get_cpu_pressure(now), now);
+      if ((has_capacity(cost, now) && (throttle_time == 0s || task.is_blocking_others())) ||
+          now >= deadline) {
+        get_throttle().add_work(static_cast<int64_t>(cost) * kCpuTimePerCost);
         admission_time_ = now;
         unapplied_cost_ += cost;
         virtual_time_ += static_cast<double>(cost) / static_cast<double>(waiters_.size());
         return {*this, cost, is_paced};
       }
       wake_time = std::min(deadline, now + kLagCheckInterval);
+      if (throttle_time > 0s) {
+        wake_time = std::min(wake_time, now + throttle_time);
+      }
       if (!record_costs_.empty()) {
         alarm.emplace(applied_watermark_, record_costs_.begin()->first);
       }

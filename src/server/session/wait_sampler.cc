@@ -3,6 +3,7 @@
 #include <random>
 
 #include "node/node.h"
+#include "runtime/background_throttle.h"
 #include "server/session/session_registry.h"
 
 namespace walshift::server {
@@ -14,12 +15,6 @@ constexpr Duration kBusyInterval = 25ms;
 constexpr Duration kIdleInterval = 200ms;
 // The interval is at least this many times the CPU time of a sample, which grows with the sessions.
 constexpr int kMinIntervalRatio = 200;
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // Returns an index into kClassNames.
 size_t get_workload_class(const SessionStatus& status) {
@@ -55,7 +50,7 @@ void WaitSampler::run_sampler(const SessionRegistry& sessions, node::Node& node)
   Duration interval = kIdleInterval;
   for (TimePoint previous_time = get_monotonic_time();;) {
     runtime::sleep_for(interval * std::uniform_int_distribution(50, 150)(random) / 100);
-    const Duration initial_cpu_time = get_thread_cpu_time();
+    const Duration initial_cpu_time = runtime::get_thread_cpu_time();
     const TimePoint now = get_monotonic_time();
     const std::chrono::duration<double> weight = now - std::exchange(previous_time, now);
     Totals totals = get_total_seconds();
@@ -68,7 +63,7 @@ void WaitSampler::run_sampler(const SessionRegistry& sessions, node::Node& node)
       }
     });
     interval = std::max(is_busy ? kBusyInterval : kIdleInterval,
-                        kMinIntervalRatio * (get_thread_cpu_time() - initial_cpu_time));
+                        kMinIntervalRatio * (runtime::get_thread_cpu_time() - initial_cpu_time));
     const LockGuard lock(mutex_);
     total_seconds_ = totals;
   }

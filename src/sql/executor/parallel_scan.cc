@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "runtime/background_job.h"
+#include "runtime/background_throttle.h"
 #include "sql/executor/join.h"
 #include "storage/scan_permit.h"
 
@@ -84,6 +85,8 @@ bool ParallelScan::can_start_workers() const {
 
 void ParallelScan::run_workers(ScanPtr scan) {
   leader_.get_transaction().get_catalog();  // Only the first call can modify the transaction.
+  leader_task_ = &runtime::Task::get_current();
+  throttle_start_time_ = make_deadline(runtime::kLongStatementTime);
   const absl::Cleanup worker_stop = [this] { stop_workers(); };
   submit_scan(std::move(scan));
   UniqueLock lock(mutex_);
@@ -154,6 +157,9 @@ void ParallelScan::run_worker(Worker& worker) {
 
 // Resets `scan` if the worker must end.
 void ParallelScan::rebalance_scan(ScanPtr& scan) {
+  if (get_monotonic_time() >= throttle_start_time_) {
+    runtime::throttle_worker(*leader_task_);
+  }
   UniqueLock lock(mutex_);
   if (reader_count_ > 1 && storage::ScanPermit::get_free_count() < 0) {
     unassigned_scans_.push_back(std::exchange(scan, nullptr));

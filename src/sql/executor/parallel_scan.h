@@ -88,6 +88,8 @@ class ParallelScan {
   const ConsumeInput consume_input_;
   absl::flat_hash_map<const HashJoin*, const JoinTable*> tables_;
   bool are_workers_disabled_ = false;
+  const runtime::Task* leader_task_ = nullptr;  // Set before the workers start, as is the next.
+  TimePoint throttle_start_time_;
   Mutex result_mutex_;
   bool is_result_consistent_ GUARDED_BY(result_mutex_) = true;
 

@@ -2,6 +2,7 @@
 
 #include "catalog/statistics.h"
 #include "common/check.h"
+#include "runtime/background_throttle.h"
 #include "transaction/apply/load_tracker.h"
 #include "transaction/apply/statistics_registry.h"
 #include "transaction/bulk/entry_sorter.h"
@@ -118,6 +119,7 @@ void IndexLoader::load_index(bool checks_key_size) try {
                      worker_count);
   ScanQueue scans(open_scan({.unused_columns = get_unused_columns(index_)}));
   std::atomic<uint64_t> total_entry_count = loaded.entry_count;
+  const runtime::Task& session_task = runtime::Task::get_current();
   const auto scan_rows = [&](size_t worker_index) {
     IndexEvaluator* evaluator =
         evaluators ? (*evaluators)[worker_index].get() : context_.get_options().index_evaluator;
@@ -137,6 +139,7 @@ void IndexLoader::load_index(bool checks_key_size) try {
                           });
       if (++row_count % kProgressRowCount == 0) {
         report_progress(kProgressRowCount);
+        runtime::throttle_worker(session_task);
       }
     });
     input.write_run();
@@ -165,6 +168,7 @@ void IndexLoader::load_index(bool checks_key_size) try {
     ++unreported_count;
     if (writer.add_entry(key, value)) {
       report_progress(std::exchange(unreported_count, 0));
+      runtime::throttle_worker(session_task);
     }
   };
   // On a thread of its own, like a scan, it has no need to take turns with the sessions.
