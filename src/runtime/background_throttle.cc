@@ -12,8 +12,8 @@
 namespace walshift::runtime {
 namespace {
 
-constexpr double kMinShare = 1.0 / 32;
-constexpr double kMinCoreCount = 0.25;
+constexpr double kMinShare = 1.0 / 64;
+constexpr double kMinCoreCount = 0.125;
 
 // Unused time is saved up to this much, so that a late wakeup loses none.
 constexpr Duration kMaxCredit = 2ms;

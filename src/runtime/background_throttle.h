@@ -7,7 +7,7 @@
 namespace walshift::runtime {
 
 // A token bucket of CPU time, whose rate falls exponentially with the CPU pressure: from unlimited
-// at 0 to a 32nd of the cores, but at least a quarter of one, at 1. Thread-safe. See
+// at 0 to a 64th of the cores, but at least an eighth of one, at 1. Thread-safe. See
 // journal/background-throttle.md.
 class BackgroundThrottle {
  public:
