@@ -18,6 +18,9 @@ constexpr double kMinCoreCount = 0.125;
 // Unused time is saved up to this much, so that a late wakeup loses none.
 constexpr Duration kMaxCredit = 2ms;
 
+// A step counts as at most this long. A worker's first one includes its thread's earlier jobs.
+constexpr Duration kMaxStepTime = 20ms;
+
 // A waiter notices a lower pressure, or a waiter for its locks, this soon.
 constexpr Duration kMaxSleepTime = 10ms;
 
@@ -61,7 +64,7 @@ void throttle_statement(Duration cpu_time, const Task& session_task, Interrupts 
   }
   Task& task = Task::get_current();
   const WaitScope scope(WaitEvent::kAdmission);
-  const BackgroundThrottle::Ticket ticket = throttle.add_work(cpu_time);
+  const BackgroundThrottle::Ticket ticket = throttle.add_work(std::min(cpu_time, kMaxStepTime));
   const absl::Cleanup restore_unpark = [&task] { task.unpark(); };
   for (; !session_task.is_blocking_others(); now = get_monotonic_time()) {
     const Duration wait_time = throttle.get_wait_time(ticket, get_cpu_pressure(now), now);
@@ -73,13 +76,11 @@ void throttle_statement(Duration cpu_time, const Task& session_task, Interrupts 
 }
 
 void throttle_worker(const Task& session_task) {
-  // The thread's earlier jobs do not count beyond this.
-  constexpr Duration kMaxStepTime = 20ms;
   if (!Task::get_current().is_coroutine()) {
     thread_local Duration last_cpu_time{};
     const Duration cpu_time = get_thread_cpu_time();
-    throttle_statement(std::min(cpu_time - std::exchange(last_cpu_time, cpu_time), kMaxStepTime),
-                       session_task, Interrupts::kAll);
+    throttle_statement(cpu_time - std::exchange(last_cpu_time, cpu_time), session_task,
+                       Interrupts::kAll);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "runtime/event_loop.h"
+#include "tests/unit/runtime/busy_event_loop.h"
 
 namespace walshift::transaction {
 namespace {
@@ -112,6 +113,19 @@ TEST_F(ReplayAdmissionTest, APauseHoldsAPacedWriteBeyondItsDeadline) {
   applied_watermark_.advance_to(end_lsn_);
   admission_.admit_write(1, /*is_paced=*/true);
   EXPECT_GE(get_monotonic_time() - start_time, BulkPacer::kIdleTimeout);
+}
+
+TEST_F(ReplayAdmissionTest, CpuPressureHoldsAWriteUntilItEnds) {
+  std::optional<runtime::BusyEventLoop> busy_loop(std::in_place);
+  // Nothing is unapplied, because no ticket has a record.
+  const auto writer = loop_.spawn([this] {
+    for (;; runtime::check_interrupts(), ++end_lsn_) {
+      admission_.admit_write(kLargeCost);
+    }
+  });
+  wait_until([&] { return writer->get_wait_event() == runtime::WaitEvent::kOther; });
+  busy_loop.reset();
+  wait_until([&, lsn = end_lsn_.load()] { return end_lsn_ > lsn; });
 }
 
 TEST_F(ReplayAdmissionTest, StandbyLagHoldsAWriteUntilItsDeadline) {
