@@ -143,12 +143,14 @@ void Task::check_interrupts(Interrupts interrupts) {
   if (slice_call_count == kCallsPerClockRead) {
     slice_deadline = make_deadline(kTimeSlice);
   } else if (get_monotonic_time() >= slice_deadline) {
-    // A statement's count runs down to its change of class, and again to its throttling.
+    // A statement's count runs down to its change of class, and then to each throttling.
     if (task.remaining_slice_count_ > 1) {
       --task.remaining_slice_count_;
     } else if (task.remaining_slice_count_ == 1) {
       if (task.get_workload_class() == WorkloadClass::kBackground) {
-        throttle_statement(kTimeSlice, task, interrupts);
+        // About as much as a worker's step, because the throttled tasks take turns.
+        task.remaining_slice_count_ = Task::kStatementSliceCount;
+        throttle_statement(Task::kStatementSliceCount * kTimeSlice, task, interrupts);
       } else {
         task.set_workload_class(WorkloadClass::kBackground);
         task.remaining_slice_count_ = kLongStatementTime / kTimeSlice - Task::kStatementSliceCount;

@@ -1,5 +1,7 @@
 """The workload class of each kind of work."""
 
+import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -35,3 +37,34 @@ def test_copy_is_background_work(node):
     node.execute("CREATE TABLE events (id int)")
     with node.connect() as session, session.cursor().copy("COPY events FROM STDIN"):
         wait_for_samples(node, "background", "Client", "ClientRead")
+
+
+def test_busy_node_throttles_a_long_statement_but_no_polling_consumer(start_cluster, tmp_path):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[-2:])
+    try:
+        # The background class has an eighth of the threads, which must exceed the throttled rate.
+        [node] = start_cluster(1, {"worker_threads": 2}).nodes
+    finally:
+        os.sched_setaffinity(0, cores)
+    node.execute("CREATE TABLE events (id int PRIMARY KEY)")
+    node.execute("SELECT pg_create_logical_replication_slot('events', 'test_decoding')")
+    for first_id in range(0, 100_000, 1000):
+        node.execute(f"INSERT INTO events SELECT generate_series({first_id}, {first_id + 999})")
+    script_path = tmp_path / "short.sql"
+    script_path.write_text("SELECT count(*) FROM generate_series(1, 2000)")
+    with (node.connect() as session, ThreadPoolExecutor() as executor,
+          subprocess.Popen(["pgbench", node.dsn, "--no-vacuum", "--client=32", "--time=600",
+                            f"--file={script_path}"]) as load):
+        try:
+            wait_for_samples(node, "transaction", "Scheduler", "CpuQueue")
+            session.execute(
+                "SELECT count(*) FROM pg_logical_slot_peek_changes('events', NULL, NULL)")
+            assert read_metric(node, "wait_seconds_total",
+                               'class="background",type="Scheduler",event="Admission"') == 0
+            execution = executor.submit(session.execute, ENDLESS_QUERY)
+            wait_for_samples(node, "background", "Scheduler", "Admission")
+        finally:
+            load.kill()
+            session.cancel()
+        assert isinstance(execution.exception(), psycopg.errors.QueryCanceled)

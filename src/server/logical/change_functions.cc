@@ -42,6 +42,15 @@ decoding::PluginOptions make_plugin_options(std::span<const Value> values) {
   return options;
 }
 
+// Ends the statement's budget before it is throttled: like a stream, a consumer that polls must be
+// able to catch up on a busy node.
+void exempt_from_throttling() {
+  if (runtime::Task& task = runtime::Task::get_current();
+      task.get_workload_class() == runtime::WorkloadClass::kBackground) {
+    task.set_workload_class(runtime::WorkloadClass::kBackground);
+  }
+}
+
 class ChangeGenerator final : private decoding::MessageSink {
  public:
   ChangeGenerator(const sql::FunctionCall& call, Variant variant)
@@ -89,6 +98,7 @@ class ChangeGenerator final : private decoding::MessageSink {
   }
 
   bool read_row(types::Row& row) {
+    exempt_from_throttling();
     session_.get_row_memory().reset();
     if (unread_rows_.is_at_end()) {
       if (batch_.is_empty() && reader_) {
@@ -132,6 +142,7 @@ class ChangeGenerator final : private decoding::MessageSink {
 
   void decode_batch() {
     while (batch_.get_size() < kMaxBufferedSize && !batch_.is_over_limit()) {
+      exempt_from_throttling();
       block_size_ = DecodingMemory::get_buffer_size();
       runtime::check_interrupts();
       const bool is_at_limit = row_count_ >= max_row_count_;
