@@ -26,6 +26,9 @@ constexpr int kCycleSampleCount = 128;
 // In a virtual machine, sleeping and waking cost about as much CPU time, and delay the next job.
 constexpr Duration kMaxNearCycleTime = 1ms;
 constexpr Duration kSpinTime = 200us;
+// Some idle threads spin beside it, for the other jobs that it finds (journal/near-clients.md).
+constexpr size_t kThreadsPerSpinner = 4;
+constexpr Duration kSpinCheckInterval = 2us;
 
 // Returns the number of ready jobs above which another thread is woken. It grows quadratically,
 // because a group commit readies hundreds of short jobs. The watchdog adds threads for long ones.
@@ -197,6 +200,9 @@ void Scheduler::run_thread(bool is_watchdog) {
       if (has_near_clients() && max_thread_count_ > 1) {
         spin_deadline = batch.step_start_time.load(std::memory_order_relaxed) + kSpinTime;
       }
+    } else if (poll_state_ == PollState::kChecking && should_spin &&
+               spinning_count_ < max_thread_count_ / kThreadsPerSpinner) {
+      spin_beside_poll(guard, now);
     } else if (poll_state_ != PollState::kNone) {
       sleep_until_needed(guard, placement);
     } else if (should_spin) {
@@ -395,6 +401,16 @@ void Scheduler::sleep_until_needed(Guard& guard, ThreadPlacement& placement) {
   if (watchdog_ == &idle_thread) {
     watchdog_ = nullptr;
   }
+}
+
+void Scheduler::spin_beside_poll(Guard& guard, TimePoint now) {
+  ++spinning_count_;
+  guard.run_without_mutex([&] {
+    do {
+      std::this_thread::yield();
+    } while (get_monotonic_time() < now + kSpinCheckInterval);
+  });
+  --spinning_count_;
 }
 
 void Scheduler::wake_thread_for_backlog(Guard& guard) {

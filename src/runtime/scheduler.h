@@ -120,6 +120,7 @@ class Scheduler {
   void poll_events(Guard& guard, ThreadPlacement& placement, TimePoint now, bool should_block)
       REQUIRES(mutex_);
   void sleep_until_needed(Guard& guard, ThreadPlacement& placement) REQUIRES(mutex_);
+  void spin_beside_poll(Guard& guard, TimePoint now) REQUIRES(mutex_);
   void wake_thread_for_backlog(Guard& guard) REQUIRES(mutex_);
   void select_watchdog_thread(Guard& guard) REQUIRES(mutex_);
   size_t get_job_count() const REQUIRES(mutex_) { return jobs_.get_size(); }
@@ -147,6 +148,7 @@ class Scheduler {
   IdleThread* watchdog_ GUARDED_BY(mutex_) = nullptr;
   ThreadPlacement* polling_placement_ GUARDED_BY(mutex_) = nullptr;
   uint64_t started_job_count_ GUARDED_BY(mutex_) = 0;
+  size_t spinning_count_ GUARDED_BY(mutex_) = 0;  // The threads in spin_beside_poll.
   size_t max_thread_count_ GUARDED_BY(mutex_) = 1;
   JobQueue jobs_ GUARDED_BY(mutex_);
   QueueDelayMeter queue_delay_ GUARDED_BY(mutex_);
