@@ -5,7 +5,6 @@
 
 #include "runtime/cpu_pressure.h"
 #include "runtime/crash_report.h"
-#include "runtime/knobs.h"
 
 namespace walshift::runtime {
 namespace {
@@ -238,13 +237,12 @@ void Scheduler::run_next_jobs(Guard& guard, Batch& batch, ThreadPlacement& place
     }
     fill_batch(batch, *next.job);
   }
-  guard.run_without_mutex(
-      [&, should_move = (get_knobs()[5] && max_thread_count_ > 1) || !has_near_clients()] {
-        if (should_move) {
-          placement.leave_shared_core(batch.step_start_time.load(std::memory_order_relaxed));
-        }
-        run_batch(batch);
-      });
+  guard.run_without_mutex([&, should_move = !has_near_clients()] {
+    if (should_move) {
+      placement.leave_shared_core(batch.step_start_time.load(std::memory_order_relaxed));
+    }
+    run_batch(batch);
+  });
   cycle_time_ += (std::exchange(batch.cycle_time_sum, {}) -
                   cycle_time_ * std::exchange(batch.cycle_count, 0)) /
                  kCycleSampleCount;
@@ -257,8 +255,7 @@ void Scheduler::fill_batch(Batch& batch, Job& first_job) {
   batch.slots[0].store(&first_job, std::memory_order_relaxed);
   // A poll that is already blocked would not notice a stall. A single thread keeps the jobs' order.
   const size_t size =
-      (get_knobs()[4] && has_near_clients()) || poll_state_ == PollState::kBlocked ||
-              max_thread_count_ == 1
+      poll_state_ == PollState::kBlocked || max_thread_count_ == 1
           ? 1
           : std::min(Batch::kMaxSize,
                      1 + jobs_.get_transaction_count() / (threads_.size() - idle_threads_.size()));
@@ -422,13 +419,7 @@ void Scheduler::wake_thread_for_backlog(Guard& guard) {
   // Without a watchdog, nothing else would notice that the threads that are awake are stalled.
   const size_t max_backlog =
       is_poll_blocked && watchdog_ == nullptr ? 0 : get_max_backlog(awake_count, cycle_time_);
-  if (get_knobs()[3] && has_near_clients()) {
-    // Wakes a thread for each job that no idle thread will take.
-    if (get_job_count() <=
-        std::min(max_backlog, spinning_count_ + (poll_state_ == PollState::kChecking))) {
-      return;
-    }
-  } else if (get_job_count() <= max_backlog) {
+  if (get_job_count() <= max_backlog) {
     return;
   }
   ThreadPlacement* woken_placement = nullptr;
@@ -445,8 +436,7 @@ void Scheduler::wake_thread_for_backlog(Guard& guard) {
     guard.wake_idle_thread(idle_thread);
     woken_placement = &idle_thread.placement;
   }
-  if (woken_placement != nullptr && awake_count > 0 &&
-      (!has_near_clients() || (get_knobs()[5] > 1 && max_thread_count_ > 1))) {
+  if (woken_placement != nullptr && awake_count > 0 && !has_near_clients()) {
     guard.select_free_core(*woken_placement);
   }
 }
