@@ -32,6 +32,10 @@ the connection removes it before it next sends anything, or the session at its e
 buffered result. Any output counts, since undoing a slot whose result may have arrived is the worse error. Flushing the
 result after its statement would have missed a wait inside that statement, and libpq's `PQexec` would not show it.
 
+That first version lost changes, as a review (a model) found: a request that copied a slot and dropped the source lost both
+at a kill. An advance of the source had the same effect on the skipped changes. Before either, the session now acquires
+the copy, which counts as a use.
+
 The undo could also come late: a retry on another node got 42710, and the unused slot disappeared when the killed node
 returned. Only that node knows whether it sent the result, so the others can neither undo nor replace the slot.
 

@@ -63,6 +63,7 @@ SlotService::Acquisition::Acquisition(SlotService& service, const SlotUser& user
     service_.wait_for_current_state();
   }
   check_primary_contact();
+  service_.keep_unfinished_copies(user, name);
   slot::Result result;
   do {
     try {

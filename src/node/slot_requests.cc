@@ -265,8 +265,8 @@ void SlotService::finish_creation(const SlotCreationId& creation, runtime::Trans
   }
 }
 
-// A request that copies a slot and drops the source would lose both if the copy were undone. An
-// acquisition prevents that, also where a relay requests the rollback.
+// A request that copies a slot and then drops or advances the source would lose changes if the copy
+// were undone. An acquisition prevents that, also where a relay requests the rollback.
 void SlotService::keep_unfinished_copies(const SlotUser& user, const std::string& source_name) {
   std::vector<std::string> names;
   UniqueLock lock(mutex_);

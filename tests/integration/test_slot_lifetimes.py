@@ -147,6 +147,14 @@ def test_copy_is_not_undone_after_its_request_has_dropped_the_source(source_node
     assert list_settled_slots(source_node) == {"orders"}
 
 
+def test_copy_is_not_undone_after_its_request_has_advanced_the_source(source_node, stack):
+    start_sleeping_request(source_node, RawSession(stack, source_node),
+                           f"{CREATIONS['copy']}; {SYNCHRONIZE}; SELECT {SLEEP}")
+    source_node.kill()
+    source_node.start()
+    assert list_settled_slots(source_node) == {"orders"}
+
+
 def kill_during_creation(cluster, stack, injection_point):
     """Returns the killed standby."""
     primary, standby = cluster.get_primary(), cluster.get_standbys()[-1]
