@@ -77,7 +77,8 @@ The files `bug-*.md` analyze [open bugs](../docs/known-issues.md), and [bugs/](b
 
 [coroutines-and-exceptions](coroutines-and-exceptions.md), [client-sessions](client-sessions.md),
 [session-scheduling](session-scheduling.md), [thread-placement](thread-placement.md),
-[workload-classes](workload-classes.md), [session-memory](session-memory.md), [dead-clients](dead-clients.md),
+[near-clients](near-clients.md), [workload-classes](workload-classes.md), [background-throttle](background-throttle.md),
+[session-memory](session-memory.md), [dead-clients](dead-clients.md),
 [session-relay](session-relay.md), [link-window](link-window.md), [gateway-unix-socket](gateway-unix-socket.md),
 [access-control](access-control.md)
 
@@ -117,6 +118,7 @@ The files `bug-*.md` analyze [open bugs](../docs/known-issues.md), and [bugs/](b
 ## Measured runs
 
 [runs-0.4.0-development](runs-0.4.0-development.md),
+[peak-day-targets](peak-day-targets.md), [runs-0.4.0-isolation](runs-0.4.0-isolation.md),
 [runs-0.4.0-final](runs-0.4.0-final.md), [runs-0.4.0-peak-day](runs-0.4.0-peak-day.md),
 [runs-0.4.0-uncached](runs-0.4.0-uncached.md), [runs-0.4.0-zone-loss](runs-0.4.0-zone-loss.md),
 [runs-0.1.0-faults](runs-0.1.0-faults.md), [runs-0.1.0-interfaces](runs-0.1.0-interfaces.md),

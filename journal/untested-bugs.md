@@ -53,14 +53,11 @@ lookup whose key fails before its guard was removed from the list: PostgreSQL fa
   the sync probe). The bound is 200 ms.
 - With four nodes on one disk, 20,000 transactions/s have fallen behind by up to 4.3 s beside [loads](../docs/benchmarks.md#loads), and by
   2.4 s beside an [index build](../docs/benchmarks.md#index-builds). The bound is 200 ms.
-- A switchover from 5,000 sessions has taken 262 ms at 45,000/s, and 664 ms at 60,000/s. An import or a report at
-  60,000/s has delayed orders by 1.2 s. The bound is 200 ms.
+- A switchover from 5,000 sessions has taken 211-262 ms at 45,000-60,000/s. The bound is 200 ms.
+- 50 to 200 consumers on the primary have [delayed orders](runs-0.4.0-isolation.md) by 0.4-1.3 s. The bound is 200 ms.
 - Switchovers with direct sessions have taken 585 ms, 2 s under CPU steal, and once 10 s. The bound is 200 ms.
 - Killing the primary has paused commits for 522 ms, and reconnecting sessions for 777 ms. The bound is 500 ms.
 - On 8 cores, standby faults have delayed commits by up to 462 ms. The bound is 200 ms.
-
-With 32 sessions of prepared statements, two of three schemas reach only 0.85 and 0.95 times
-[PostgreSQL's throughput](../docs/benchmarks.md#other-workloads), although cores are idle.
 
 ## Unexplained failures and gaps in testing
 

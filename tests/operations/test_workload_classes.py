@@ -10,6 +10,7 @@ from harness.system import wait_until
 from tests.operations.test_time_accounting import read_metric
 
 ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000)"
+PEEK_QUERY = "SELECT count(*) FROM pg_logical_slot_peek_changes('events', NULL, NULL)"
 
 
 def wait_for_samples(node, workload_class, event_type, event):
@@ -53,18 +54,19 @@ def test_busy_node_throttles_a_long_statement_but_no_polling_consumer(start_clus
         node.execute(f"INSERT INTO events SELECT generate_series({first_id}, {first_id + 999})")
     script_path = tmp_path / "short.sql"
     script_path.write_text("SELECT count(*) FROM generate_series(1, 2000)")
-    with (node.connect() as session, ThreadPoolExecutor() as executor,
+    with (node.connect() as session, node.connect() as consumer, node.connect() as monitor,
+          ThreadPoolExecutor() as executor,
           subprocess.Popen(["pgbench", node.dsn, "--no-vacuum", "--client=32", "--time=600",
                             f"--file={script_path}"]) as load):
+        execution = executor.submit(session.execute, ENDLESS_QUERY)
         try:
-            wait_for_samples(node, "transaction", "Scheduler", "CpuQueue")
-            session.execute(
-                "SELECT count(*) FROM pg_logical_slot_peek_changes('events', NULL, NULL)")
-            assert read_metric(node, "wait_seconds_total",
-                               'class="background",type="Scheduler",event="Admission"') == 0
-            execution = executor.submit(session.execute, ENDLESS_QUERY)
             wait_for_samples(node, "background", "Scheduler", "Admission")
+            poll = executor.submit(consumer.execute, PEEK_QUERY)
+            while not poll.done():
+                assert monitor.execute("SELECT wait_event FROM pg_stat_activity WHERE query = %s",
+                                       [PEEK_QUERY]).fetchone() != ("Admission",)
         finally:
             load.kill()
             session.cancel()
         assert isinstance(execution.exception(), psycopg.errors.QueryCanceled)
+        assert poll.result().fetchone() == (100_200,)
