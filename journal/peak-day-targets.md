@@ -51,7 +51,7 @@ to a half of the node.
 | Batches ordered by statement; lookups on reader threads; another block cache | No gain |
 
 Direct sessions on other schemas reach about [1-5 times](../docs/benchmarks.md#other-workloads) PostgreSQL's rate, against a goal of 4. With 32
-sessions, the clients' round trips are the limit, and [spinning threads](near-clients.md) gained 5-24%.
+sessions, the clients' round trips are the limit, and [spinning threads](near-clients.md) gained 9-20%.
 
 ## Isolation
 
