@@ -44,7 +44,8 @@ We had expected most from earlier wakeups. They cost half as much CPU time again
 ## Decision
 
 Up to a quarter of the threads spin, for 200 µs after their last job, and only while the sessions' mean cycle is under a millisecond.
-That is 8 on this machine, between the last two variants, and none below four threads. They yield the core between their checks.
+That is 8 on this machine, between the last two variants, and none below four threads. These series did not time that number
+itself; [the benchmarks](../docs/benchmarks.md#other-workloads) have the latest comparison. They yield the core between their checks.
 
 ## What remains
 

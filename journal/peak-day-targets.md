@@ -5,7 +5,7 @@
 | Target | Goal | Latest | Met |
 |---|---|---|---|
 | [Peak day](#peak-day) | 60,000/s for 30 minutes on data ten times the memory, within 200 ms | Cached, for a minute: 60,000/s within 134 ms, and 211 ms in a switchover. Uncached: 20,000/s within 523 ms. | No |
-| [Peak](#peak) | 150,000/s at 30 µs; 80,000/s uncached | 88,200/s at 54 µs; 30,000-37,000/s at 169-199 µs | No |
+| [Peak](#peak) | 150,000/s at 30 µs; 80,000/s uncached | 116,900/s at 44 µs; 30,000-37,000/s at 169-199 µs | No |
 | [Isolation](#isolation) | At half of the peak, 200 ms and twice the control's p99 | 11-56 ms, but 394-1,349 ms beside 50-200 consumers on the primary | No |
 | [Overload](#overload) | 90% of the peak's goodput at three times the peak | 92%, without an election | In one run |
 | [Locked rows](#locked-rows) | 80% of what the round trips allow | 80-83% at 2 ms, and 54-65% at 0.5 ms | Only at 2 ms |
@@ -64,7 +64,7 @@ over loopback while an import keeps 70% of its rate. It kept 70-116%.
 The designs were the [classes](workload-classes.md), [shared decoding](shared-decoding.md), [admission](replay-admission.md) with three limits,
 [lookups in the catalog views](catalog-lookups.md), the [pauses](bulk-pacing.md) and the [throttle](background-throttle.md).
 
-**Not measured:** p99 itself; repeated runs; the idle capacity that consumers and catalog queries get; 1,000 consumers; repricing and a plain
+**Not measured:** those consumers beside the reserved mix; p99 itself; repeated runs; the idle capacity that consumers and catalog queries get; 1,000 consumers; repricing and a plain
 `CREATE INDEX`, which are lock waits. A failover after a burst last took 0.26-0.84 s, against 0.5.
 
 ## Overload

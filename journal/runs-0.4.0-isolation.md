@@ -39,7 +39,8 @@ in pgbench's schedule. The busiest row is in 2.4% of the mix and is locked acros
 and three had a core, and the readers competed with pgbench. Which of the two slows the handoff was not separated. The 500 consumers
 probably fell behind, and then got few large sends.
 
-A limit on the sends per second of each stream, while rows are contended, would be the next design. It was not built.
+A limit on the sends per second of each stream, while rows are contended, would be the next design. It was not built. Reservations remove
+that lock, but their only runs beside these consumers had a load average of 200. They fell 3.3 s behind, which shows nothing.
 
 ## Overload
 
