@@ -234,8 +234,9 @@ def test_transaction_uses_the_index_that_it_has_loaded(node, own_write):
 def test_load_of_an_aborted_transaction_is_erased(start_cluster, ending):
     [node] = start_cluster(1, SETTINGS).nodes
     create_items(node, 2000)
-    random_text = " || ".join(f"sha512(decode(md5(id::text || '.{part}'), 'hex'))"
-                              for part in range(160))
+    parts = [f"sha512(decode(md5(id::text || '.{part}'), 'hex'))" for part in range(160)]
+    # One chain of operators would exceed the stack limit of a build with sanitizers.
+    random_text = " || ".join(f"({' || '.join(parts[index::10])})" for index in range(10))
     with contextlib.closing(node.connect()) as connection:
         connection.execute(f"BEGIN; CREATE INDEX ON items (({random_text}))")
         assert get_storage_size(node) > 18 << 20
