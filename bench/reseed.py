@@ -1,10 +1,13 @@
 """Times the reseed of a standby that has lost its directory, with four nodes on this machine.
 
-The time runs from the node's start until it answers queries. Its rows are then checked.
+The whole time runs from `walshift cluster up` until the node answers queries, and that of the
+download is from the node's log. The node's rows are then checked.
 """
 
 import os
+import re
 import shutil
+from datetime import datetime
 from pathlib import Path
 
 import numpy as np
@@ -29,7 +32,7 @@ def evict_files(directory: Path) -> None:
 
 def measure_reseed(cluster: Cluster, is_cached: bool, row_count: int) -> None:
     node = cluster.get_standbys()[-1]
-    seed_count = node.read_log().count("received a seed")
+    log_offset = len(node.read_log())
     node.kill()
     shutil.rmtree(node.directory)
     os.sync()
@@ -40,11 +43,16 @@ def measure_reseed(cluster: Cluster, is_cached: bool, row_count: int) -> None:
     cluster.wait_for_recovery()
     cluster.wait_for_replay()
     seconds = read_clock() - start_time
-    if node.read_log().count("received a seed") == seed_count:
+    times = re.findall(r"^(\S+) .*(?:reseeding from|received a seed)",
+                       node.read_log()[log_offset:], re.MULTILINE)
+    if not times:
         raise Violation(f"{node.name} caught up from the WAL; use more --rows")
+    download_seconds = (datetime.fromisoformat(times[-1])
+                        - datetime.fromisoformat(times[0])).total_seconds()
     size = sum(path.stat().st_size for path in node.directory.glob("store/*.sst"))
     print_progress(f"{'cached' if is_cached else 'uncached'}: {size / 1e9:.2f} GB of table files "
-                   f"in {seconds:.2f} s, {size / seconds / 1e6:.0f} MB/s")
+                   f"in {seconds:.2f} s, {size / seconds / 1e6:.0f} MB/s; the download took "
+                   f"{download_seconds:.2f} s, {size / download_seconds / 1e6:.0f} MB/s")
     check_rows(node, np.arange(row_count), has_index=False)
 
 

@@ -49,7 +49,8 @@ On a standby with 3 GB of rows, at a load average over 100, one run each:
 
 With 1.15 GB at a load average of 80, the node was closed for 0.56 s (8 MiB of zeros) and 0.65 s (a deleted file of
 67 MB), of which 0.2 s was the shutdown. In the first case it had already refused sessions for 2.3 s while it located the
-damage, probably in the direct reads of a busy disk. No outage would need the online installation above.
+damage, probably in the direct reads of a busy disk. So the target of no outage holds only for what parity
+restores. Beyond that, the node's sessions are lost, and avoiding it would need the online installation above.
 
 ## What the randomized tests found
 
@@ -57,7 +58,8 @@ damage, probably in the direct reads of a busy disk. No outage would need the on
   parity file's checksum of the footer, which identifies the file then, now covers the last 4 KiB.
 - A table file that was truncated while open aborted the process, in an assertion of RocksDB's readahead.
 - `test_random_damage` (bad blocks on all nodes, with kills during repairs, an index build and after an upgrade) found
-  no fault of the server. Its first form passed without any repair by key range, so it now asserts one.
+  no fault of the server. Its first form passed without any repair by key range, so it now asserts one. A later run of 30
+  seeds, half of them after an upgrade from 0.3.0, passed too.
 - With `scale_divisor`, the scaled write rate made the tests take 30-60 s per seed, hence `scales_rates`.
 
 ## What a review found

@@ -81,6 +81,19 @@ measured, and slows the load.
 Transactions of 10,000 rows do not spill, and gain nothing: 101 MB/s and 940 ms before, 87 MB/s and 2,425 ms after, in one run
 each, with other changes to replay in between. Their records of 2 MB delay the orders in the same way.
 
+## What stands in the way of 400 MB/s
+
+With [pauses for the orders](bulk-pacing.md), one `COPY` loads 55 MB/s and four 95-109, and no order takes 200 ms.
+
+- **The limit is the disk.** Four direct writers reached 2.2-2.5 GB/s on such a VM. The orders take 0.2 GB/s, and four nodes each write a
+  row twice, so at most 270 MB/s fit. At 1.1 GB/s a sync already takes 4-5 ms, which is about all that 200 sessions can bear.
+  On tmpfs, four `COPY`s loaded 158 MB/s instead of 114. The target needs a disk per node, or rows that bypass the WAL.
+- **One `COPY` waits for round trips.** Its statement takes 3.1 s, and its commit 11.4 s: 256 KiB per 3.6 ms of sync, quorum and apply.
+  With 16 chunks in flight it loaded 74 MB/s, but four such loads delayed orders by 300 ms. A window that all loads share was not built.
+- **The statement does not overlap the commit,** which alone bounds one session at 260 MB/s.
+
+## Billions of rows
+
 In the run of 2 billion rows ([sizing](../docs/sizing.md#billions-of-rows)), the load took 2.1 µs of CPU time per row. The same
 command with eight sessions on the quiet VM had 1.2 billion rows after 300 s, where its time limit ended it. `DELETE` cost 14-30 µs
 per row in smaller runs, so a purge of billions needs partitions.

@@ -9,7 +9,7 @@ VM with four nodes and one disk, with the commit phases' means:
 
 | Load | Commits/s | Sync, ms | Quorum | Apply | Disk, MB/s | Idle CPU | Slowest order |
 |---|---|---|---|---|---|---|---|
-| None | 20,000 | 0.6 | 0.3 | 0.2 | 160 | 79% | 8 ms |
+| One `COPY`, before its commit | 20,000 | 0.6 | 0.3 | 0.2 | 160 | 79% | 8 ms |
 | One `COPY`, committing | 20,000 | 1.6-2.0 | 0.9-1.2 | 0.5-0.8 | 740-860 | 63-69% | 32 ms |
 | Four, committing | 20,000 | 3.9-5.0 | 1.2-1.5 | 0.9-1.0 | 1,570-1,900 | 56-62% | 101 ms |
 | 10,000 rows per transaction | 13,000-17,000 | 4.3-6.1 | 2.0-2.6 | 4.0-5.3 | 730-1,040 | 59-67% | 1,540 ms |
@@ -54,3 +54,22 @@ In the 950 ms above, commits waited for replay while the CPU and the disk were m
 stopped at two table files more than a load waits for. Equal loads fill their files at the same moment, after each has passed
 its check, and a load's first file waits for a flush. The limit for replay is now one of bytes, the same as before for
 full files. The cause was inferred from the phases, and only the wait itself was reproduced, in `file_ingester_test`.
+
+## Result
+
+The final rule, with the [throttle of background work](background-throttle.md), on a third VM. All rows and index entries were checked.
+The runs are in [the manual](../docs/benchmarks.md#loads): the slowest order took 41-167 ms in eight loads, and 19-132 ms in six index builds.
+
+| 10,000 rows per transaction, with an index | MB/s | Orders/s | Median, ms | Slowest order, ms |
+|---|---|---|---|---|
+| The same binary without pauses, one run | 74 | 14,039 | 1,063 | 3,687 |
+| With pauses, three runs | 59, 63, 60 | 20,006-20,058 | 14 | 97, 68, 151 |
+
+With a primary on six cores at 85% of its peak, the pauses alone did not help (maxima of 174-750 ms against 108-335 ms). That
+case needs the throttle. The cost for a load beside clients without think time was not measured; the weights bound it.
+
+## What remains
+
+Four `COPY`s make the disk write over 1 GB/s, a sync then takes 4-5 ms, and the slowest order 80-170 ms. Compactions and the discards
+of deleted files do the same beside an index build, and no pause of the bulk writer affects those. With four nodes on one disk, the
+margin to 200 ms is small. Random keys, with or without small transactions, were not measured with the pauses.

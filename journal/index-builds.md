@@ -108,3 +108,14 @@ With 8 million rows on a quiet 32-core VM, beside 20,000 transactions/s that cha
 (one run) and 0.25-1.1 s after (three), and the build went from 1.06 to 1.4-2.2 million rows/s. The scan, with four threads,
 is now half of the time. In three of six builds the orders fell behind by 0.6-2.4 s, against 19 ms in the one run before. The
 cause was not found. Two were in a run with CPU steal. The third's run also had a stall of 0.8 s without any build.
+
+Eight later builds on such VMs had slowest orders of 19-183 ms, and four more, with an earlier form of the [pauses](bulk-pacing.md), 22-137 ms.
+In the two slow ones that were sampled, syncs took 5 ms while the disk wrote 1.2-1.4 GB/s, far more than the build's own files, and
+discarded 1-2 GB a second. That points to compactions of all four nodes at once. The delay of 2.4 s did not recur, and its cause remains unknown.
+
+## What stands in the way of 2 million rows/s
+
+The [last six builds](../docs/benchmarks.md#index-builds) reached 1.5-2.1 million rows/s. Two earlier ones spent 2.2-2.5 s in the scan, 1.2-1.5 s in
+merging and logging the entries, and 0.3 s in merging the writers' log. The phases do not overlap. The primary's build threads used 12-13 s of CPU
+time in 4 s, while 30-65% of the cores were idle, so the limit is about 1 s, or 8 million rows/s. The scan takes few threads beside writers, and
+the final merge has one. A faster build would make the shared disk busier, and so was not tried.

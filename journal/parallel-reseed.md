@@ -31,8 +31,19 @@ other cores and disk were busy (load average 105-116). Builds with -O1.
 | One connection, one run | 7.0 s | About 450 MB/s |
 | Eight connections with their own threads, three runs | 2.25, 2.32 and 2.36 s | 1,410-1,470 MB/s |
 
-Each connection is capped at an eighth of 2 GiB/s, and verifies a file before it sends it. A cold source and separate
-machines were not measured.
+Each connection is capped at an eighth of 2 GiB/s, and verifies a file before it sends it. Separate machines were not measured.
+
+`bench.reseed` times all of it, from `cluster up` until the node answers, with four idle nodes on a quiet 32-core VM:
+
+| 2.36 GB | Time | Rate |
+|---|---|---|
+| In the source's page cache | 3.32 and 3.50 s | 709 and 672 MB/s |
+| Evicted from it | 3.68 and 3.70 s (the last run's rows were not checked) | 640 MB/s |
+
+At this size that misses 1.2 GB/s. On a loaded machine, the log showed 1.45 s before the node's first message and 0.15 s for its
+reopening, which do not grow with the store. There, at a load average of 140, the download of 1.18 GB alone ran at 1,209 and
+1,363 MB/s, and at 1,016 and 1,042 MB/s uncached. The limits are the cap
+of 2 GiB/s and that disk's 2.2-2.5 GB/s, which an uncached source on the same machine shares.
 
 ## Resuming without reading
 
