@@ -239,10 +239,11 @@ def test_creation_without_a_quorum_is_undone_after_a_restart(start_cluster, stac
     with hold_injection_point(primary, "creation_before_persist") as wait_for_hits:
         session.send_request(CREATE)
         wait_for_hits()
-        standby.kill()
+        # Unlike a dead standby, this leaves the primary the lease that releasing its point needs.
+        standby.execute("SELECT injection_points_attach('wal_before_sync', 'hold')")
         flush_lsn = primary.get_status()["flush_lsn"]
     wait_until(lambda: primary.get_status()["flush_lsn"] != flush_lsn, "the persist record")
-    primary.kill()
+    cluster.kill()
     cluster.start()
     cluster.wait_for_recovery()
     wait_until(lambda: list_settled_slots(cluster.get_primary()) == set(), "the rollback")
