@@ -18,3 +18,6 @@ servers. The causes are from their reading.
 A stored expression can now name its table's schema. A definition with `MSK` gets 0A000: resolving it instead would
 give an index keys that a node of an earlier release cannot compute. `tests/integration/test_stored_expressions.py`
 tests both. The volatile aggregate and the next four are open (`tests/known_issues/test_open_sql_differences.py`).
+
+`'{abcdef}'::code[]`, with a domain `code` over `varchar(3)`, gives `{abc}`. The domain stands for its base type there, so this is an
+explicit cast to `varchar(3)[]`. PostgreSQL calls the domain's input function, which raises 22001. An assignment to a column gets 22001.

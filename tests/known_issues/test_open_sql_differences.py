@@ -44,6 +44,8 @@ CASES = {
         "SELECT", "CREATE TABLE days (day timestamp PRIMARY KEY);"
         " CREATE TABLE shifts (day timestamp REFERENCES days);"
         " ALTER TABLE days ALTER day TYPE timestamptz", SUCCESS, "0A000"),
+    "small-sql-differences/domain-array-literal": (
+        "SELECT", "CREATE DOMAIN code AS varchar(3); SELECT '{abcdef}'::code[]", "22001", SUCCESS),
     "small-sql-differences/domain-in-outer-join": (
         "SELECT", "CREATE DOMAIN required AS int NOT NULL; CREATE TABLE tags (a required, b int);"
         " CREATE VIEW joined AS SELECT tags.* FROM parents LEFT JOIN tags ON false;"
