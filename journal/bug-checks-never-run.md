@@ -30,4 +30,5 @@ no stall. Ten earlier recoveries had taken 7.7 to 9.9 s. The limit was left as i
 Open: the soak and the remaining tests under the sanitizers need a quiet machine. Random `hung_disk` faults have not
 been run.
 
-Later, all 12 tests of `tests/fault/test_faults.py` passed on 9cb96e7 under ASan and UBSan, with no report.
+Later, all 12 tests of `tests/fault/test_faults.py` passed on 9cb96e7 under ASan and UBSan, with no report. Before 0.4.0, 24 random faults of the
+kinds `hung_disk`, `flip_store_and_outage` and `flip_extent` passed too. [The soak](soak.md) has its later runs.

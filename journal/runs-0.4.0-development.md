@@ -107,3 +107,9 @@ The machine could not serve the 5,000 transactions/s of that run, so it says not
 
 The figures come from one run each of a testing build, on tmpfs and six shared cores of a 32-core VM. The model
 says nothing about latency or a real disk.
+
+## The runs behind the benchmarks page
+
+[Its results](../docs/benchmarks.md#results) are from 2959646, whose optimizer profile was older than its last changes. A
+time limit ended the runs during `T9` and before PostgreSQL's `T15` with 800 sessions, so the verdicts are computed by hand from
+the printed figures. `bench.interfaces` did not run. Both Debezium scenarios exited with 0, but an output filter dropped their figures.
