@@ -101,7 +101,7 @@ The files `bug-*.md` analyze [open bugs](../docs/known-issues.md), and [bugs/](b
 
 [fault-tests](fault-tests.md), [extended-fault-workload](extended-fault-workload.md),
 [inventory-fault-workload](inventory-fault-workload.md), [bulk-load-check](bulk-load-check.md),
-[stream-checker](stream-checker.md), [soak](soak.md), [drills](drills.md),
+[final-check](final-check.md), [stream-checker](stream-checker.md), [soak](soak.md), [drills](drills.md),
 [differential-tests-and-fuzzing](differential-tests-and-fuzzing.md), [thread-sanitizer](thread-sanitizer.md),
 [zone-model-check](zone-model-check.md), [baseline](baseline.md), [peak-day-benchmark](peak-day-benchmark.md),
 [separate-machines](separate-machines.md)
