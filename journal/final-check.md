@@ -14,7 +14,7 @@ that code. The 32 cores were shared, at a load average of 40 to 415, so the rand
 | A backfill's consumer, or the union of its shards, ends equal to the tables | 42 seeds of random transactions with savepoints, spills, rewrites, new columns, GIN indexes, temporary tables and reattached partitions, compared with PostgreSQL 18, a standby and strict consumers | One failure, below |
 | A listener gets each notification once, and a temporary table never gives way to a permanent one | 24 sessions through 35 switchovers, kills and pauses | 423,660 notifications in order |
 | A writer skips no row that a change of the partitions moves | 44,306 updates of six kinds beside 2,666 such changes | None lost |
-| A temporary table hides only its own session's names; a GIN index or a bulk insert changes no result | About 400 chosen statements, compared with PostgreSQL 18 | No wrong answer |
+| A temporary table hides only its own session's names; a GIN index or a bulk insert changes no result | About 350 chosen statements, compared with PostgreSQL 18 | No wrong answer |
 
 The failure: a transaction detached a partition, reused its keys in another one, and attached it again. The consumer got
 the Insert of a key that it had, and only then the Truncate. The manual already forbade that reuse, and now names this case.
@@ -68,9 +68,9 @@ The test is unchanged. One repetition, at a load of about 130, passed in half th
 | Part | Result |
 |---|---|
 | `races`, in zones and with backfills | All 44 tests passed with 20 rounds. The 100 would have taken hours here. |
-| `latency` | **Failed** at a load of about 120. Both scopes decoded correctly. The slowest commit took 192 ms in 1,146 switches with cluster slots, and 236 ms in 1,094 with local ones, against 200 ms. |
+| `latency` | **Failed** at a load of about 120. Both scopes decoded correctly. The slowest commit took 192 ms in 1,146 switches with cluster slots, and 236 ms in 1,094 with local ones, against 200 ms. One repetition with local slots, at a load of about 30, passed with 69 ms in 1,108 switches. |
 | `simulation` | Passed: 1,000,000 seeds and the exhaustive searches |
-| `peak` | It needs a machine of its own, and did not run here at 60,000/s. |
+| `peak` | Passed in one run, with the release build on 24 shared cores: 60,000/s and 4,471,098 checked commits. The slowest took 40 ms in 5 rounds of cancellations, 23 ms in 22 rounds of switches, and 57 ms in 8 rounds on standbys. Only one creation met a promotion in flight, and the barrier caught two commits, so `races` and `latency` remain the tests of those windows. |
 
 On the loaded machine and 03c5dee7, `peak` was correct at 2,000/s and 15,000/s. The slowest commit took 124 ms and 13 s.
 
