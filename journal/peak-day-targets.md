@@ -4,8 +4,8 @@
 
 | Target | Goal | Latest | Met |
 |---|---|---|---|
-| [Peak day](#peak-day) | 60,000/s for 30 minutes on data ten times the memory, within 200 ms | Cached, for a minute: 60,000/s within 134 ms, and 211 ms in a switchover. Uncached: 20,000/s within 523 ms. | No |
-| [Peak](#peak) | 150,000/s at 30 µs; 80,000/s uncached | 116,900/s at 44 µs; 30,000-37,000/s at 169-199 µs | No |
+| [Peak day](#peak-day) | 60,000/s for 30 minutes on data ten times the memory, within 200 ms | Cached, for four minutes: 60,000/s within 654 ms, and 2.9 s after a switchover. Uncached: 20,000/s within 348 ms. | No |
+| [Peak](#peak) | 150,000/s at 30 µs; 80,000/s uncached | 76,300-120,600/s at 70-42 µs; 30,000-37,000/s at 169-199 µs | No |
 | [Isolation](#isolation) | At half of the peak, 200 ms and twice the control's p99 | 11-56 ms, but 394-1,349 ms beside 50-200 consumers on the primary | No |
 | [Overload](#overload) | 90% of the peak's goodput at three times the peak | 92%, without an election | In one run |
 | [Locked rows](#locked-rows) | 80% of what the round trips allow | 80-83% at 2 ms, and 54-65% at 0.5 ms | Only at 2 ms |
@@ -31,7 +31,7 @@ which is up to twice the whole budget.
 | [The throttle](background-throttle.md), with three sets of thresholds | Imports and reports: 105-133 ms instead of over 1,300 |
 | A lower kernel priority for compactions | No clear gain, and rejected |
 
-**Not measured:** 30 minutes at 60,000/s, even on cached data; the throttle on uncached data; reports on uncached data.
+**Not measured:** 30 minutes at 60,000/s, even on cached data; reports on uncached data.
 
 ## Peak
 

@@ -61,13 +61,18 @@ lookup whose key fails before its guard was removed from the list: PostgreSQL fa
 
 ## Unexplained failures and gaps in testing
 
+- `BlockRepairTest.ReadsMatchTheModelDespiteRandomDamage` failed once with seed 4, under ASan at a load of 300. Seven sectors of a
+  file were restored. Two compactions, 0.1 s and 1.7 s later, got the same checksum error at its offset 0, and no repair restored a
+  sector, so the store refused writes. Over 600 further runs on two overloaded cores passed. `BlockRepair` repeats an operation once
+  for each message, and `ParityListener` never forgets a message; that does not explain why the second read was still damaged.
+- `bench.outages report` waits forever if the kernel kills its worker for lack of memory.
 - In one run with large transactions, two standbys exited without a known cause. No test shows it, because it
   has not been reproduced.
 - Two failures of the stream checker are unexplained, and their data was not saved.
 - A ThreadSanitizer suppression hides races in the memtable. For 6 s after an election or a stall of 0.5 s, the
   fault checker excuses failover errors.
 - The two-hour soak has never passed. In its longest run, a consumer missed the 10 s limit for catching up after
-  105 minutes. Random `hung_disk` faults have never been run.
+  105 minutes.
 - Under each sanitizer, only about 100 integration tests and a few fault tests have run with this release's
   threads. Long random runs miss their time limits there.
 - Disk quotas are tested only with a simulated kernel, and memory exhaustion without a real out-of-memory

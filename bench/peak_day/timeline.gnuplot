@@ -2,7 +2,7 @@
 phases = system("dirname '" . ARG1 . "'") . "/phases.csv"
 set terminal svg size 1000,360 background "white" noenhanced
 set datafile separator comma
-set key below autotitle columnheader
+set key top left horizontal autotitle columnheader
 stats ARG1 using 2 nooutput
 set xrange [0:STATS_max]
 set link x2
