@@ -120,6 +120,7 @@ The files `bug-*.md` analyze [open bugs](../docs/known-issues.md), and [bugs/](b
 [runs-0.4.0-development](runs-0.4.0-development.md),
 [peak-day-targets](peak-day-targets.md), [runs-0.4.0-isolation](runs-0.4.0-isolation.md),
 [runs-0.4.0-final](runs-0.4.0-final.md), [runs-0.4.0-peak-day](runs-0.4.0-peak-day.md),
+[runs-0.4.0-releases](runs-0.4.0-releases.md),
 [runs-0.4.0-uncached](runs-0.4.0-uncached.md), [runs-0.4.0-zone-loss](runs-0.4.0-zone-loss.md),
 [runs-0.1.0-faults](runs-0.1.0-faults.md), [runs-0.1.0-interfaces](runs-0.1.0-interfaces.md),
 [runs-0.1.0-large-data](runs-0.1.0-large-data.md), [runs-0.1.0-loopback](runs-0.1.0-loopback.md),
