@@ -70,7 +70,7 @@ The test is unchanged. One repetition, at a load of about 130, passed in half th
 | `races`, in zones and with backfills | All 44 tests passed with 20 rounds. The 100 would have taken hours here. |
 | `latency` | **Failed** at a load of about 120. Both scopes decoded correctly. The slowest commit took 192 ms in 1,146 switches with cluster slots, and 236 ms in 1,094 with local ones, against 200 ms. One repetition with local slots, at a load of about 30, passed with 69 ms in 1,108 switches. |
 | `simulation` | Passed: 1,000,000 seeds and the exhaustive searches |
-| `peak` | Passed in one run, with the release build on 24 shared cores: 60,000/s and 4,471,098 checked commits. The slowest took 40 ms in 5 rounds of cancellations, 23 ms in 22 rounds of switches, and 57 ms in 8 rounds on standbys. Only one creation met a promotion in flight, and the barrier caught two commits, so `races` and `latency` remain the tests of those windows. |
+| `peak` | Passed with the release build on 24 shared cores: 60,000/s and 4,471,098 checked commits. The slowest took 40 ms in 5 rounds of cancellations, 23 ms in 22 rounds of switches, and 57 ms in 8 rounds on standbys. Only one creation met a promotion in flight, and the barrier caught two commits, so `races` and `latency` remain the tests of those windows. [A second run](runs-0.4.0-releases.md#slot-races-at-the-peak-days-rate), on another VM with a busy host, also passed, with maxima of 54, 52 and 418 ms; the last includes promotions. |
 
 On the loaded machine and 03c5dee7, `peak` was correct at 2,000/s and 15,000/s. The slowest commit took 124 ms and 13 s.
 
