@@ -44,8 +44,11 @@ We had expected most from earlier wakeups. They cost half as much CPU time again
 ## Decision
 
 Up to a quarter of the threads spin, for 200 µs after their last job, and only while the sessions' mean cycle is under a millisecond.
-That is 8 on this machine, between the last two variants, and none below four threads. These series did not time that number
-itself; [the benchmarks](../docs/benchmarks.md#other-workloads) have the latest comparison. They yield the core between their checks.
+That is 8 on this machine, between the last two variants, and none below four threads. They yield the core between their checks.
+
+Three later runs timed that number on 32f4a33's server, prepared and with 32 sessions. The warehouse reached 4,407, 4,808 and 4,300/s against
+PostgreSQL 18's 3,294, 3,776 and 3,572, and the hotel 24,170, 25,375 and 24,430 against 22,133, 22,443 and 21,339. Their ratios had been 0.85 and
+0.95, on another VM.
 
 ## What remains
 

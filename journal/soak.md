@@ -115,7 +115,7 @@ All but the first had a release build and the default limits, and ran on four co
 | Between 894c450 and 03c5dee | 51 | A large transaction got 53100 as a standby began to reseed, with 885,044 usable bytes of 1 GB. The logs were lost. The [ledger](disk-ledger.md#shortages-that-were-none) no longer refuses for such a node. |
 | 2bb90a3 | 13 | The checker found no cause for a 42704 of an index build. After a switchover, a second builder had dropped the index, and then got 42P07 itself, for which the checker disregarded it. It now accepts that pair. |
 | 2c6a16c with 6ffe71a and its parent | 52 | It passed 19 rounds and 287 faults, and the idle files stayed at 28-37 MiB, except for up to 73 MiB on a node that twice kept an `unrecovered` directory. Then a primary aborted in a rollback while its WAL writes failed. A random fault run had found that too, and d704e95 fixes it. |
-| 32f4a33, with `--seconds 3720` | 20 so far | No violation until then. Its end is not recorded here. |
+| 32f4a33, with `--seconds 3720` | 42 so far | No violation in 16 rounds and 255 faults. Its end is not recorded here. |
 
 The second run also showed why 1 GB had not sufficed. A node's idle files other than WAL had 33, 51, 67 and 79 MiB after
 its four rounds, because [small dropped tables](tombstones.md#small-dropped-tables) were never freed. At that rate, a
